@@ -61,13 +61,13 @@ record Background(Path folder, String name) {
         return folder.resolve(name + ".log");
     }
 
-    Process start(Path networkFolder, List<String> jvmOptions, int niceness) throws IOException {
+    Process start(Path networkFolder, List<String> jvmOptions, int niceness, String mainClass) throws IOException {
         List<String> command = new ArrayList<>(List.of(DETACH));
         command.addAll(niceness == 0 ? List.of() : List.of("nice", "-n", Integer.toString(niceness)));
         command.addAll(List.of(ProgramFiles.java(), marker()));
         command.addAll(jvmOptions);
         command.addAll(List.of(
-                ProgramFiles.MAIN_CLASS, "peer", networkFolder.toAbsolutePath().toString(), name));
+                mainClass, "peer", networkFolder.toAbsolutePath().toString(), name));
         command.addAll(List.of("--data", folder.resolve(name).toString(), "--launched"));
         if (!Files.exists(log())) {
             // An error may quote a row.

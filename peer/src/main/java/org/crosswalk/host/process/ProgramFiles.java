@@ -28,6 +28,11 @@ final class ProgramFiles {
         return Path.of(System.getProperty("java.home"), "bin", "java").toString();
     }
 
+    /** For a JVM that begins elsewhere. The command line lies above this package, which can only name it. */
+    static void runMain(String[] arguments) throws ReflectiveOperationException {
+        Class.forName(MAIN_CLASS).getMethod("main", String[].class).invoke(null, (Object) arguments);
+    }
+
     static String classPath() {
         return System.getProperty("java.class.path");
     }

@@ -1,138 +1,90 @@
 package org.crosswalk.host.process;
 
+import static org.crosswalk.host.process.RehearsedCampus.Scale.POINTS;
+import static org.crosswalk.host.process.RehearsedCampus.Scale.TWENTIETHS;
+import static org.crosswalk.host.process.RehearsedCampus.Scale.WORDS;
+import static org.crosswalk.host.process.RehearsedCampus.Trait.COURSE_IDS;
+import static org.crosswalk.host.process.RehearsedCampus.Trait.CREDITS_ON_EXAMS;
+import static org.crosswalk.host.process.RehearsedCampus.Trait.STUDENT_IDS;
+import static org.crosswalk.host.process.RehearsedCampus.Trait.TUTORS;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Set;
 import java.util.List;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.model.network.Network;
 
-/** What a {@link Rehearsal} plays: three registries in a ring, and the everyday edits and queries of each. */
+/** The network of a {@link Rehearsal}: a ring of unlike registries, the first of which also sends to two others. */
 @SuppressWarnings("InlineFormatString")
 final class RehearsedNetwork {
-    static final List<String> PEERS = List.of("a", "b", "c");
+    static final List<RehearsedCampus> CAMPUSES = List.of(
+            new RehearsedCampus("a", POINTS),
+            new RehearsedCampus("b", TWENTIETHS, COURSE_IDS),
+            new RehearsedCampus("c", WORDS, CREDITS_ON_EXAMS, TUTORS),
+            new RehearsedCampus("d", POINTS, STUDENT_IDS),
+            new RehearsedCampus("e", TWENTIETHS, CREDITS_ON_EXAMS),
+            new RehearsedCampus("f", POINTS, CREDITS_ON_EXAMS));
 
-    private static final String SCHEMA = """
-            CREATE TABLE student (number VARCHAR(12) PRIMARY KEY, name TEXT NOT NULL, email VARCHAR(80) NOT NULL UNIQUE, faculty TEXT NOT NULL);
-            CREATE TABLE course (id INTEGER PRIMARY KEY, code VARCHAR(9) NOT NULL UNIQUE, credits INTEGER NOT NULL CHECK (credits > 0));
-            CREATE TABLE enrolment (student VARCHAR(12) REFERENCES student, campus TEXT CHECK (campus IN ('a', 'b', 'c')),
-                PRIMARY KEY (student, campus));
-            CREATE TABLE exam (student VARCHAR(12) REFERENCES student, course INTEGER REFERENCES course,
-                grade DECIMAL(4,1) NOT NULL CHECK (grade >= 0 AND grade <= %d), taken DATE NOT NULL, PRIMARY KEY (student, course));
-            """;
-    private static final String MAPPINGS = """
-            mapping %1$s_students: %1$s.student(number: n, name: name, email: e), %1$s.enrolment(student: n, campus: '%2$s'),
-                 %1$s.enrolment(student: n, campus: at)
-              -> %2$s.student(number: n, name: name, email: e), %2$s.enrolment(student: n, campus: at).
-            mapping %1$s_grades: %1$s.exam(student: n, course: c, grade: g, taken: t), %1$s.course(id: c, code: code, credits: k),
-                 %1$s.student(number: n, faculty: f), %1$s.enrolment(student: n, campus: '%2$s')
-              -> %2$s.course(id: d, code: code, credits: k), %2$s.student(number: n, faculty: f),
-                 %2$s.exam(student: n, course: d, grade: CAST(g * 10 AS INTEGER) * 0.1, taken: t).
-            mapping %2$s_corrections: %2$s.exam(student: n, course: c, grade: g), %2$s.course(id: c, code: code),
-                 %2$s.enrolment(student: n, campus: '%1$s')
-              -> %1$s.course(id: d, code: code), %1$s.exam(student: n, course: d, grade: CASE WHEN g >= 1 THEN round(g, 1) ELSE 1 END).
-            """;
+    static final List<String> PEERS = CAMPUSES.stream().map(RehearsedCampus::name).toList();
 
-    /** A student's grades are revised so many transactions later, at home, and one later still at another campus. */
-    private static final int REVISED_AFTER = 9;
-
-    private static final int COURSES = 4;
+    private static final String MAPPING = "mapping %s_%s_%s: %s -> %s.\n";
 
     private RehearsedNetwork() {}
 
-    /** The first peer takes no grade above 10, and so holds some transactions. */
+    /** Those to which a campus sends its visiting students. The next in the ring is first. */
+    static List<RehearsedCampus> hostsOf(RehearsedCampus campus) {
+        int place = CAMPUSES.indexOf(campus);
+        return place == 0
+                ? List.of(CAMPUSES.get(1), CAMPUSES.get(3), CAMPUSES.get(4))
+                : List.of(CAMPUSES.get((place + 1) % CAMPUSES.size()));
+    }
+
     static Network write(Path folder) throws IOException {
         StringBuilder mappings = new StringBuilder();
-        for (int i = 0; i < PEERS.size(); i++) {
-            Path peer = Files.createDirectories(folder.resolve("peers").resolve(PEERS.get(i)));
-            Files.writeString(peer.resolve("schema.sql"), SCHEMA.formatted(i == 0 ? 10 : 11));
+        Iterator<Integer> ports = freePorts(2 * CAMPUSES.size()).iterator();
+        for (RehearsedCampus campus : CAMPUSES) {
+            Path peer = Files.createDirectories(folder.resolve("peers").resolve(campus.name()));
+            Files.writeString(peer.resolve("schema.sql"), campus.schema());
             Files.writeString(
                     peer.resolve("peer.toml"),
-                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n"
-                            .formatted(
-                                    Rehearsal.freeAddress().port(),
-                                    Rehearsal.freeAddress().port()));
-            mappings.append(MAPPINGS.formatted(PEERS.get(i), PEERS.get(origin(i + 1))));
+                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(ports.next(), ports.next()));
+            hostsOf(campus).forEach(host -> mappings.append(mappings(campus, host)));
+        }
+        for (int i = 1; i < PEERS.size(); i++) {
+            String from = PEERS.get(i - 1);
+            String room = ".room(code: r, seats: s)";
+            mappings.append(MAPPING.formatted(from, "rooms", PEERS.get(i), from + room, PEERS.get(i) + room));
         }
         Files.writeString(Files.createDirectories(folder.resolve("mappings")).resolve("ring.map"), mappings);
         return NetworkReader.read(folder);
     }
 
-    static int origin(int student) {
-        return student % PEERS.size();
-    }
-
-    /** The bodies of the transactions that this student's home enters: the new student, and revisions of earlier ones. */
-    static List<String> transactions(int student) {
-        List<List<String>> all = new ArrayList<>(List.of(registration(student), grades(student)));
-        int own = student - REVISED_AFTER;
-        if (own > 0) {
-            all.add(List.of(update("exam", exam(own, 0), "'grade': 8"), edit("delete", "exam", "key", exam(own, 1))));
-            all.add(List.of(update("student", "'number': 's" + own + "'", "'name': 'Grace'")));
-            all.add(List.of(update("course", "'id': " + course(own, 3), "'credits': " + student)));
-            all.add(List.of(update("exam", exam(own - 1, 2), "'grade': 9")));
+    private static Set<Integer> freePorts(int count) throws IOException {
+        Set<Integer> ports = new HashSet<>();
+        while (ports.size() < count) {
+            ports.add(Rehearsal.freeAddress().port());
         }
-        List<String> bodies = new ArrayList<>();
-        for (List<String> edits : all) {
-            bodies.add("{'id': '%d-%d', 'edits': %s}"
-                    .formatted(student, bodies.size(), edits)
-                    .replace('\'', '"'));
-        }
-        return bodies;
+        return ports;
     }
 
-    private static List<String> registration(int student) {
-        List<String> edits = new ArrayList<>();
-        for (int i = 0; student < PEERS.size() && i < COURSES; i++) {
-            edits.add(edit(
-                    "upsert",
-                    "course",
-                    "row",
-                    "'id': %1$d, 'code': 'c%1$d', 'credits': 5".formatted(course(student, i))));
-        }
-        edits.add(insert(
-                "student",
-                "'number': 's%1$d', 'name': 'Ada', 'email': '%1$d@example.org', 'faculty': 'Arts'".formatted(student)));
-        PEERS.forEach(campus ->
-                edits.add(insert("enrolment", "'student': 's%d', 'campus': '%s'".formatted(student, campus))));
-        return edits;
-    }
-
-    private static List<String> grades(int student) {
-        List<String> edits = new ArrayList<>();
-        for (int i = 0; i < COURSES; i++) {
-            String grade = i == 0 && student % 12 == 1 ? "10.5" : "7.5";
-            edits.add(insert("exam", exam(student, i) + ", 'taken': '2026-01-31', 'grade': " + grade));
-        }
-        return edits;
-    }
-
-    /** All campuses have the third course under one id, so that they can name each other's exams in it. */
-    private static int course(int student, int place) {
-        return place == 2 ? place : COURSES * origin(student) + place;
-    }
-
-    private static String exam(int student, int place) {
-        return "'student': 's%d', 'course': %d".formatted(student, course(student, place));
-    }
-
-    private static String insert(String table, String cells) {
-        return edit("insert", table, "row", cells);
-    }
-
-    private static String update(String table, String key, String cells) {
-        return "{'op': 'update', 'table': '%s', 'key': {%s}, 'set': {%s}}".formatted(table, key, cells);
-    }
-
-    private static String edit(String operation, String table, String field, String cells) {
-        return "{'op': '%s', 'table': '%s', '%s': {%s}}".formatted(operation, table, field, cells);
-    }
-
-    static List<String> queries(int student) {
-        return List.of(
-                "SELECT s.name, c.code, e.grade, e.taken FROM student s JOIN exam e ON e.student = s.number JOIN course c ON c.id = e.course"
-                        + " WHERE s.number = 's" + student + "' ORDER BY e.taken, c.code",
-                "SELECT count(*) FROM student");
+    private static String mappings(RehearsedCampus home, RehearsedCampus host) {
+        String visiting = ", " + home.visit("'" + host.name() + "'");
+        String details = ", name: name, email: e";
+        return MAPPING.formatted(
+                        home.name(), "students", host.name(),
+                        home.student(details) + visiting + ", " + home.visit("at"),
+                        host.student(details) + ", " + host.visit("at"))
+                + MAPPING.formatted(
+                        home.name(), "exams", host.name(),
+                        home.wholeExam("g") + ", " + home.student("") + visiting,
+                        host.wholeExam(host.scale().from(home.scale())) + ", " + host.student(""))
+                + MAPPING.formatted(
+                        host.name(), "corrections", home.name(),
+                        host.grade("g") + ", " + host.visit("'" + home.name() + "'"),
+                        home.grade(home.scale().from(host.scale())));
     }
 }

@@ -74,6 +74,7 @@ public final class Service implements AutoCloseable {
 
     /** Returns true when the peer is closed or retired, and false if it can no longer be watched. */
     public boolean run() throws IOException, InterruptedException {
+        Optimiser.start();
         Heap heap = new Heap();
         while (!peer.awaitEnd(Duration.ofSeconds(1))) {
             follow();

@@ -116,7 +116,9 @@ public final class Starter {
                 return new Result.AlreadyRunning(true);
             }
             logged = peer.logSize();
-            process = peer.start(networkFolder, shares.options(peer.name(), shared), shares.niceness(peer.name()));
+            List<String> options = shares.options(peer.name(), shared);
+            String main = options.containsAll(Compilers.OPTIONS) ? CrowdMain.class.getName() : ProgramFiles.MAIN_CLASS;
+            process = peer.start(networkFolder, options, shares.niceness(peer.name()), main);
             await(peer, shares.isCrowd() ? () -> peer.isWaiting(logged) : client::answers, process::isAlive);
         } finally {
             slots.release();
