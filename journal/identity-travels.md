@@ -72,3 +72,9 @@ Most of it is one local step and one reader's entry for each noted reference. Bo
 - While a peer holds a new number, an own exam for that student is refused there. Its patch would have to be hidden with the held transaction.
 - A student who is only gathered from flat rows still gets a new number by a delete and an insert.
 - `simulate --with campuses,key_reuse,undos --only 5129,5151,5198` disagrees with the oracle of holds. In 5129 the hold looks right. 5151 holds needlessly after a row was entered under a deleted one's placeholder.
+
+## A new number round a ring with holds
+
+Seed 1 of the simulator's `nested_ids` renumbers a visitor at a laptop, on a ring of five with invented ids and standing holds. As a delete and an insert that stayed at the laptop, the whole seed took under 50 million iterations at ddbad5c7. As an update at every peer it took 286 million, and the limit is 200.
+
+Sampling the counted iterations put a third in `PastRows.namesOf`: each time that a settlement held or lifted a transaction, history worked out again all names that each related item had ever had. Readers have seen only those from before the first time, so `Listings` now adds an item once in a step. That leaves 195 million, mostly in speakers, a third of that in ghosts. The seed passes narrowly, and what is left is still four times the old cost.

@@ -2,6 +2,7 @@ package org.crosswalk.core.history;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
@@ -28,6 +30,9 @@ final class Listings {
 
     private final Map<RowName, Listing> byRow = new LinkedHashMap<>();
 
+    /** From when on each item with a placeholder in its key has been added. */
+    private final Map<Key, Tau> addedFrom = new HashMap<>();
+
     private final ListedTexts texts;
 
     Listings(ListedTexts texts) {
@@ -40,6 +45,12 @@ final class Listings {
 
     /** Adds the rows that an item has shown from a transaction on. What has been listed of them already stays. */
     void add(HistorySources sources, Row item, Tau from, Tau cause, Set<Tau> leftOut) {
+        // A step may hold and lift a transaction many times. Readers have seen only the names from before the first.
+        if (!from.isBefore(addedFrom.getOrDefault(item.id, Tau.NEVER))) {
+            return;
+        } else if (!item.key.stream().allMatch(Value::isReal)) {
+            addedFrom.put(item.id, from);
+        }
         for (RowName row : new PastRows(sources, from).namesOf(item)) {
             Listing listing = byRow.computeIfAbsent(row, _ -> new Listing());
             if (from.isBefore(listing.from)) {
