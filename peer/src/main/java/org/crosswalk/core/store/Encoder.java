@@ -25,6 +25,8 @@ public final class Encoder {
     static final int TIMESTAMP = 8;
     public static final int PLACEHOLDER = 9;
 
+    private static final int LONGEST_BY_CHARACTERS = 16;
+
     private byte[] bytes;
     private int size;
 
@@ -96,7 +98,28 @@ public final class Encoder {
     }
 
     public Encoder text(String text) {
-        return bytes(text.getBytes(StandardCharsets.UTF_8));
+        return addsAsShortAscii(text) ? this : bytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Most keys are such texts, and are spared a copy. */
+    private boolean addsAsShortAscii(String text) {
+        int length = text.length();
+        if (length > LONGEST_BY_CHARACTERS) {
+            return false;
+        }
+        reserve(1 + length);
+        byte[] out = bytes;
+        int start = size + 1;
+        for (int i = 0; i < length; i++) {
+            char character = text.charAt(i);
+            if (character >= 0x80) {
+                return false;
+            }
+            out[start + i] = (byte) character;
+        }
+        out[size] = (byte) length;
+        size = start + length;
+        return true;
     }
 
     @SuppressWarnings("JavaLocalDateTimeGetNano") // The seconds are those of the epoch.
@@ -176,6 +199,12 @@ public final class Encoder {
         while (length > 0) {
             bytes[size++] = (byte) (number >>> (8 * --length));
         }
+        return this;
+    }
+
+    /** Begins again, with the room that it has. */
+    public Encoder clear() {
+        size = 0;
         return this;
     }
 
