@@ -212,6 +212,7 @@ final class Rerun {
             } else {
                 after.emit(made.get(is - 2), 1, sink);
                 if (!stands) {
+                    replay.rows.noteSpoken(speaker, side);
                     replay.sayings.put(speaker, side, after);
                 }
             }

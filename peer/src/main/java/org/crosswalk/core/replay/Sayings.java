@@ -57,8 +57,8 @@ final class Sayings {
         return found.reversed();
     }
 
+    /** The caller has told {@link Rows#noteSpoken}. */
     void put(Row row, Side side, Saying saying) {
-        row.isSilent[side.code] = false;
         batch.put(key(row, side, saying.tau()), saying.write(texts));
     }
 
