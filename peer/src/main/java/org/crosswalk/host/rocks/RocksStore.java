@@ -58,7 +58,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
             List<byte[]> unflushed = readUnflushed(tuning, folder, path);
             db = RocksDB.open(tuning.options, path.path().toString());
             for (byte[] batch : unflushed) {
-                apply(db, tuning, batch);
+                apply(db, tuning, LoggedBatch.packed(batch));
             }
             try (FlushOptions waiting = new FlushOptions().setWaitForFlush(true)) {
                 db.flush(waiting);
@@ -158,7 +158,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         retireCursors();
         byte[] batch = PackedBatch.of(log.nextNumber(), writes);
         try {
-            log.append(batch);
+            log.append(LoggedBatch.of(batch));
             apply(db, tuning, batch);
             if (log.isSegmentFull()) {
                 log.roll(lastFlushed(db, tuning));
