@@ -74,8 +74,10 @@ final class Reading {
         return siblings;
     }
 
-    Stream<Long> slots() {
-        return reads.stream().map(Read::slot);
+    List<Long> slots() {
+        List<Long> slots = new ArrayList<>(reads.size());
+        reads.forEach(read -> slots.add(read.slot));
+        return slots;
     }
 
     /** Lists the speaker as a reader of all that it has read. Mostly that is the same as the last time. */

@@ -78,7 +78,7 @@ final class Rerun {
     }
 
     /** Those that it has read. */
-    Stream<Long> slots() {
+    List<Long> slots() {
         return reading.slots();
     }
 

@@ -25,6 +25,7 @@ public final class Encoder {
     static final int TIMESTAMP = 8;
     public static final int PLACEHOLDER = 9;
 
+    private static final int MOST_ROOM_KEPT = 1 << 14;
     private static final int LONGEST_BY_CHARACTERS = 16;
 
     private byte[] bytes;
@@ -90,6 +91,13 @@ public final class Encoder {
         reserve(more.length);
         System.arraycopy(more, 0, bytes, size, more.length);
         size += more.length;
+        return this;
+    }
+
+    public Encoder raw(Encoder more) {
+        reserve(more.size);
+        System.arraycopy(more.bytes, 0, bytes, size, more.size);
+        size += more.size;
         return this;
     }
 
@@ -202,8 +210,9 @@ public final class Encoder {
         return this;
     }
 
-    /** Begins again, with the room that it has. */
+    /** Begins again, with the room that it has unless that is much. */
     public Encoder clear() {
+        bytes = bytes.length > MOST_ROOM_KEPT ? new byte[MOST_ROOM_KEPT] : bytes;
         size = 0;
         return this;
     }
