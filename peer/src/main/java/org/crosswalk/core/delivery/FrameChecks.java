@@ -74,8 +74,8 @@ final class FrameChecks {
     /** A sender stops once a window of its messages is untaken. Only a recovery keeps those of several connections. */
     void inbox(Link link) {
         if (link.inbox.size() < 2) {
- return;
- }
+            return;
+        }
         LongSummaryStatistics bytes =
                 link.inbox.stream().mapToLong(message -> message.body().length).summaryStatistics();
         require(

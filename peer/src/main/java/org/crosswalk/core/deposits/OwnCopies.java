@@ -65,8 +65,11 @@ final class OwnCopies {
 
     boolean isAlone() {
         for (Neighbour neighbour : neighbours) {
- if (!neighbour.isFormer()) { return false; } }
- return true;
+            if (!neighbour.isFormer()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns when to look again. */

@@ -62,8 +62,10 @@ final class Replication {
     /** All up to here have had one. */
     Tau furthest() {
         Tau furthest = safe;
- for (Copy copy : copies) { furthest = Tau.max(furthest, copy.kept()); }
- return furthest;
+        for (Copy copy : copies) {
+            furthest = Tau.max(furthest, copy.kept());
+        }
+        return furthest;
     }
 
     void forgetAll() {

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.model.value.Tau;
@@ -36,8 +35,8 @@ final class Lapses {
             }
         }
         if (!unreached.isEmpty()) {
- known.forEach(lapse -> unreached.replace(lapse.cell(), lapse.ended()));
- }
+            known.forEach(lapse -> unreached.replace(lapse.cell(), lapse.ended()));
+        }
     }
 
     private static long hash(int table, Address row, int column) {

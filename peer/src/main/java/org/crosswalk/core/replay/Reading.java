@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;

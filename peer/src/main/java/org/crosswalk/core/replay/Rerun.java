@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Speaker;
 import org.crosswalk.core.meaning.Stamps;

@@ -1,9 +1,8 @@
 package org.crosswalk.core.replay;
+
+import java.util.function.BiConsumer;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Given;
-
-import java.util.Arrays;
-import java.util.function.BiConsumer;
 import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.State;

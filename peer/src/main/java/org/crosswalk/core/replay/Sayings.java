@@ -68,7 +68,9 @@ final class Sayings {
     /** The same as it is once stored, and so without its long texts in the heap. */
     Saying light(Saying saying) {
         return saying.hasLongText()
-                ? Saying.read(saying.tau(), new Decoder(saying.write(scratch.clear(), texts).toBytes(), texts))
+                ? Saying.read(
+                        saying.tau(),
+                        new Decoder(saying.write(scratch.clear(), texts).toBytes(), texts))
                 : saying;
     }
 
@@ -92,10 +94,10 @@ final class Sayings {
             return Set.of();
         }
         List<Integer> mappings = new ArrayList<>();
-            batch.scan(
-                    Space.STOP.key(),
-                    Space.STOP.key(),
-                    (_, value) -> mappings.add(new Decoder(value).integer()) && mappings.size() < 20);
+        batch.scan(
+                Space.STOP.key(),
+                Space.STOP.key(),
+                (_, value) -> mappings.add(new Decoder(value).integer()) && mappings.size() < 20);
         return new TreeSet<>(mappings);
     }
 }

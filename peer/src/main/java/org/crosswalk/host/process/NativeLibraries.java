@@ -1,11 +1,11 @@
 package org.crosswalk.host.process;
-import java.io.File;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.util.internal.PlatformDependent;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.JarURLConnection;
@@ -58,10 +58,12 @@ public final class NativeLibraries {
         String tls = "libnetty_tcnative_" + os + "_" + PlatformDependent.normalizedArch()
                 + (os.equals("osx") ? ".jnilib" : ".so");
         String lz4 = System.mapLibraryName("lz4-java");
-        String lz4InJar = "/net/jpountz/util/%s/%s/%s".formatted(os.equals("osx") ? "darwin" : os, System.getProperty("os.arch"), lz4);
+        String lz4InJar = "/net/jpountz/util/%s/%s/%s"
+                .formatted(os.equals("osx") ? "darwin" : os, System.getProperty("os.arch"), lz4);
         return List.of(
                 "-D" + SQLITE_FOLDER + "=" + unpackSqlite(),
-                "-Djava.library.path=" + unpack("/META-INF/native/" + tls, tls) + File.pathSeparator + unpack(lz4InJar, lz4));
+                "-Djava.library.path=" + unpack("/META-INF/native/" + tls, tls) + File.pathSeparator
+                        + unpack(lz4InJar, lz4));
     }
 
     private static Path unpackSqlite() throws IOException {
