@@ -137,6 +137,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [planning-3000-peers](planning-3000-peers.md) | planning a network of 3,000 peers |
 | [compiled-definitions](compiled-definitions.md) | a peer loads only what concerns it, whatever the size of the network |
 | [full-size](full-size.md) | grading week at 50 million rows, and against earlier releases |
+| [where-the-time-goes](where-the-time-goes.md) | each phase at the full size beside its limit, and why the last peers were last |
 | [optimising-a-crowd](optimising-a-crowd.md) | optimised code for 300 JVMs, without a slow start |
 | [long-turns](long-turns.md) | where the time of a long turn goes |
 | [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
