@@ -118,6 +118,23 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
     }
 
     @Test
+    void aWaitingEditReachesAVisitWhoseGuestHasGotAnothersNumber() throws Exception {
+        south(
+                "INSERT INTO guest (number, name) VALUES ('S2', 'Bob'); INSERT INTO visit (guest, term, name) SELECT number, 1, name FROM guest");
+        attach("north");
+        stopForLong();
+        south("UPDATE visit SET by_south = name");
+        south("""
+                UPDATE guest SET number = 'aside' WHERE name = 'Ann'; UPDATE guest SET number = 'S1' WHERE name = 'Bob';
+                UPDATE guest SET number = 'S2' WHERE name = 'Ann'""");
+        north("UPDATE visit SET by_north = name");
+        attach("north");
+
+        assertThat(north("SELECT guest, name, by_north FROM visit ORDER BY 1; TABLE crosswalk.orphaned"))
+                .isEqualTo("S1|Bob|Bob\nS2|Ann|Ann");
+    }
+
+    @Test
     void aNewcomerWithHerNumberGetsNoneOfHerUnsharedColumns() throws Exception {
         enterAStudentAndStop("ALTER TABLE student ADD remark text; ALTER TABLE exam ADD remark text");
         north("UPDATE student SET remark = 'hers'; UPDATE exam SET remark = 'its'");
