@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
@@ -33,8 +34,7 @@ public final class LossFinder implements StepObserver {
     private final Visibility visibility;
     private final BooleanSupplier hasReaders;
     private final LongSupplier clock;
-    private final LongSupplier wallMs;
-    private final LongSupplier steadyMs;
+    private final Supplier<Dates.Clocks> clocks;
 
     private final ListedTexts texts;
     private Listings listings;
@@ -52,16 +52,11 @@ public final class LossFinder implements StepObserver {
 
     /** The clock gives the time of day, or that of the latest stamp if that is later. */
     public LossFinder(
-            HistorySources sources,
-            BooleanSupplier hasReaders,
-            LongSupplier clock,
-            LongSupplier wallMs,
-            LongSupplier steadyMs) {
+            HistorySources sources, BooleanSupplier hasReaders, LongSupplier clock, Supplier<Dates.Clocks> clocks) {
         this.sources = sources;
         this.hasReaders = hasReaders;
         this.clock = clock;
-        this.wallMs = wallMs;
-        this.steadyMs = steadyMs;
+        this.clocks = clocks;
         visibility = sources.visibility();
         texts = new ListedTexts(sources.rows().batch);
         listings = new Listings(texts);
@@ -185,9 +180,9 @@ public final class LossFinder implements StepObserver {
             newStamps.add(now);
         }
         // The time of day is not known before the first turn.
-        if (wallMs.getAsLong() > 0 && hasReaders.getAsBoolean()) {
-            newStamps.forEach(stamp -> sources.kept()
-                    .date(stamp, stamp.origin() == sources.plan().self, now, wallMs.getAsLong(), steadyMs.getAsLong()));
+        Dates.Clocks times = clocks.get();
+        if (times.wallMs() > 0 && hasReaders.getAsBoolean()) {
+            newStamps.forEach(stamp -> sources.kept().date(stamp, stamp.origin() == sources.plan().self, now, times));
         }
     }
 
