@@ -139,12 +139,6 @@ final class Draft {
         return isNamed && !isDeleted && seen == null && base != null && base.own() == null;
     }
 
-    /** Whether its new key leaves it who it was: it is no reference, or has come by a cascade. An exam that is given to another student is news. */
-    boolean isOnlyRenamed() {
-        return Arrays.stream(rel.key)
-                .allMatch(column -> !typed.get(column) || cascaded.get(column) || !rel.isReference[column]);
-    }
-
     /** Whether it is one with others by its name, and has been given another. */
     boolean isParting() {
         return base != null && base.parts().size() > 1 && rel.naming() != null && hasTyped(rel.naming());

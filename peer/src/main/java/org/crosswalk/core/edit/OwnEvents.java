@@ -317,7 +317,7 @@ final class OwnEvents {
                 Cell.Verb.INSERT,
                 stamp,
                 rel.place(rel.key[0]),
-                moved != null && draft.isOnlyRenamed() ? moved.life().entered() : Tau.NONE);
+                moved != null ? moved.life().entered() : Tau.NONE);
         add(
                 rel,
                 key,

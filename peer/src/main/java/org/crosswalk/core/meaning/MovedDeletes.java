@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,8 @@ final class MovedDeletes {
                     && ghost.entered().isSome()
                     && !ghost.isHidden
                     && item.txn.equals(speaker.txn)) {
-                List<Image.Piece> heirs = heirs(speaker, ghost);
+                List<Image.Piece> heirs =
+                        State.minus(heirs(speaker, ghost), heir -> hasLeftADeletedParent(speaker, heir, delete));
                 if (rel.hasOneRowForABirth || !delete.isOwn() || isAlone(heirs, ghost, speaker.txn)) {
                     heirs.forEach(heir -> speaker.erase(event(speaker, item, heir.key(), delete)));
                 }
@@ -80,6 +82,34 @@ final class MovedDeletes {
                 && new Names(speaker.tables, rel)
                         .listedAs(ghost.identity())
                         .anyMatch(other -> other.life().birth.isAfter(ghost.birth));
+    }
+
+    /** Whether the row was deleted with a parent, and has been given to another. */
+    private static boolean hasLeftADeletedParent(Speaker speaker, Image.Piece heir, Erasure delete) {
+        Rel rel = speaker.rel;
+        Tables now = speaker.tables;
+        for (Table.ForeignKey reference : rel.table.foreignKeys()) {
+            Access parents = speaker.plan.rel(reference.parent()).access(reference.parentColumns());
+            if (rel.table.key().containsAll(reference.columns())) {
+                List<Image> present = now.find(parents, referredTo(parents, reference, rel, heir.key()));
+                for (Image former :
+                        now.before(delete.stamp()).find(parents, referredTo(parents, reference, rel, speaker.key))) {
+                    if (now.current(former) instanceof Image ghost
+                            && ghost.life().isDeleted
+                            && present.stream().anyMatch(parent -> !Sameness.shareABirth(parent, former))) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private static List<Value> referredTo(Access parents, Table.ForeignKey reference, Rel rel, List<Value> key) {
+        return IntStream.of(parents.columns())
+                .map(column -> reference.columns().get(reference.parentColumns().indexOf(column)))
+                .mapToObj(column -> key.get(rel.keyPlace[column]))
+                .toList();
     }
 
     /** Where one insert can give several rows: whether just one has come, as the ghost's support went. */
