@@ -47,6 +47,16 @@ final class Following {
         return new Claim(part.life().birth(), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells);
     }
 
+    /** Likewise for an undo. Each reference is for the parent that the row had before. */
+    static Claim back(Image row, Image before, Image.Piece part, Map<Integer, Value> key, Tau stamp) {
+        Claim edit = edit(row, part, key, stamp);
+        Cell[] cells = edit.cells().clone();
+        key.keySet()
+                .forEach(column -> cells[column] =
+                        cells[column].referringTo(before.winner(column).parent()));
+        return edit.withCells(cells);
+    }
+
     /** The columns in which an event makes a row follow. */
     static List<Integer> columnsOf(Change change) {
         return IntStream.range(0, change.kind == State.EDIT ? change.rel.width : 0)
