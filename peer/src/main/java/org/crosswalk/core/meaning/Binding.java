@@ -241,14 +241,18 @@ public final class Binding {
         return !fill.isInsert() && shownSince(rel, id).isBefore(Tau.max(fill.age(), age));
     }
 
+    /** Since when its row has been there without a gap, under any of its keys. */
     private Tau shownSince(Rel rel, Value id) {
         Image row = new Tables(plan, world, true).row(rel, List.of(id));
         return row == null
                 ? Life.NOW
                 : row.parts().stream()
-                        .map(part -> part.life().since)
-                        .min(Tau::compareTo)
-                        .orElseThrow();
+                        .map(Image.Piece::life)
+                        .sorted(Comparator.comparing(Life::left).reversed())
+                        .reduce(
+                                Life.NOW,
+                                (since, life) -> life.left.isAtLeast(since) ? Tau.min(since, life.since) : since,
+                                Tau::min);
     }
 
     /** All values that stand for the same as this one, in a fixed order. */
