@@ -50,7 +50,7 @@ final class News {
         }
         for (Target.Formula formula : target.formulas) {
             if (formula != null && formula.place() != target.place()) {
-                Address row = isReturn ? destination.homeOf(formula, to) : to;
+                Address row = isReturn ? asMeant(formula, destination.homeOf(formula, to)) : to;
                 formerHomes(row).forEach(former -> speaker.lapses.reach(target, former, formula.column()));
                 if (speaker.lapses.reach(target, row, formula.column())) {
                     send(formula, row);
@@ -67,6 +67,32 @@ final class News {
             passKeyOn(to);
         }
         return said;
+    }
+
+    /** While the end of an exam is stuck, a resit under its key is one row with it here. A correction is still for the one that its author saw. */
+    private Address asMeant(Target.Formula formula, Address home) {
+        Spot spot = formula.owners().getFirst();
+        List<Statement> supports = witness.part().life().statements;
+        if (supports.size() < 2 || spot.atom() != target.anchor) {
+            return home;
+        }
+        Cell correction = derivation.read(spot).getFirst();
+        Tau unseen = home.birth().txn();
+        if (!correction.isCorrection()
+                || correction.route().size() > 1
+                || !correction.saw().isBefore(unseen)) {
+            return home;
+        }
+        return supports.stream()
+                .map(Statement::claim)
+                .filter(seen -> seen.latest().isSome()
+                        && seen.root().origin() == unseen.origin()
+                        && seen.root().isAtMost(correction.saw()))
+                .map(seen -> Home.in(seen.homes(), target.table) instanceof Home theirs
+                        ? new Address(theirs.key(), theirs.birth())
+                        : new Address(home.key(), seen.birth()))
+                .findFirst()
+                .orElse(home);
     }
 
     private boolean passesKeysOn() {
@@ -254,9 +280,8 @@ final class News {
     private boolean repeatsName(Cell cell, Target.Formula formula) {
         return cell.isInsert()
                 && target.identity.contains(formula.column())
-                && (Derivation.hasBeenThere(target, witness)
-                        ? formula.reads().stream().allMatch(this::isAsItCame)
-                        : derivation.row(target.anchor).parts().size() > 1);
+                && (!Derivation.hasBeenThere(target, witness)
+                        || formula.reads().stream().allMatch(this::isAsItCame));
     }
 
     private boolean isAsItCame(Spot spot) {

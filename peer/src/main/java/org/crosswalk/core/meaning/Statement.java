@@ -22,6 +22,11 @@ public record Statement(long source, Claim said, Claim claim, Stamps members) {
                 ? order
                 : one.claim.support().age().compareTo(other.claim.support().age());
         order = order != 0 ? order : one.claim.birth().compareTo(other.claim.birth());
+        // The rest of a claim can follow from this very choice, round a cycle, which would then never come to rest.
+        order = order != 0
+                ? order
+                : Integer.compare(
+                        one.claim.route().hashOfTables(), other.claim.route().hashOfTables());
         return order != 0 ? order : Integer.compare(one.claim.hashCode(), other.claim.hashCode());
     };
 
