@@ -107,6 +107,8 @@ public final class Rel {
 
     /** Its rows let others through to a peer from which corrections can come back. */
     public boolean isGuardOnACycle;
+    /** The columns that do so by their values, outside its key and its name. */
+    final BitSet testedOnACycle = new BitSet();
     /** A mapping within this peer leads to it. */
     public boolean isWrittenHere;
     /** No peer has two heads that write it, so rows of one birth and route are one row. */
