@@ -252,7 +252,7 @@ public final class Visibility implements Rows.Hiding, World {
 
     @Override
     public Tau keptFrom(Row row) {
-        return new UnansweredUndos(rows, this, row).first();
+        return Tau.min(new UnansweredUndos(rows, this, row).first(), moved().firstWithPendingValue(row));
     }
 
     public LocalCopies copies() {
@@ -278,7 +278,7 @@ public final class Visibility implements Rows.Hiding, World {
     private boolean hidesNothing(Row row) {
         for (int i = 0; i < row.events.size(); i++) {
             Event event = row.events.get(i);
-            if (shows(event) != event.stands() || alters(event)) {
+            if (shows(event) != event.stands() || alters(event) || moved().bringsPendingValue(row, event)) {
                 return false;
             }
         }

@@ -252,8 +252,11 @@ final class OwnEvents {
                     .filter(cell -> cell.value().equals(seen) && cell.age().isBefore(winner))
                     .toList());
         }
+        Tau sawInOthers = draft.rel.isName(column) && base.own() == null && !draft.meetsOnlyUnseen
+                ? met.stream().map(row -> saw(row.cells().get(column))).reduce(Tau.NONE, Tau::max)
+                : sawInJoined(met, draft, column);
         return Tau.max(
-                Tau.max(saw(base.cells().get(column)), sawInJoined(met, draft, column)),
+                Tau.max(saw(base.cells().get(column)), sawInOthers),
                 draft.spelled[column] instanceof Value.Null ? winner : Tau.NONE);
     }
 

@@ -115,7 +115,9 @@ final class Merge {
             for (Mark mark : part.life().marks) {
                 if (mark.column() == column && !isCleared(column, mark.stamp(), parts)) {
                     typed.add(
-                            rel.isName(column) && wasLeft(mark, parts, witnesses)
+                            rel.isName(column)
+                                            && (wasLeft(mark, parts, witnesses)
+                                                    || wasRenamedSince(mark, parts, witnesses))
                                     ? mark.cell().replaced().seeingOnly(Tau.NONE)
                                     : mark.cell());
                 }
@@ -173,9 +175,25 @@ final class Merge {
                                 && witnesses.stream()
                                         .allMatch(now -> now.claim().cell(name.column()) instanceof Cell stated
                                                 && stated.isInsert()
+                                                && (stated.needs().size() == 0
+                                                        || stated.needs().last().isAtLeast(name.stamp()))
                                                 && stated.value().isReal()
                                                 && !now.statement().isOwn()
                                                 && !stated.value().equals(followed.value())));
+    }
+
+    /** Likewise if the source has not followed it. What the name needs says when it was given. */
+    private static boolean wasRenamedSince(Mark name, List<Image.Piece> parts, List<Image.Witness> witnesses) {
+        return parts.size() > 1
+                && name.cell().isCorrection()
+                && witnesses.stream()
+                        .allMatch(now -> !now.statement().isOwn()
+                                && now.claim().birth().equals(name.birth())
+                                && now.claim().cell(name.column()) instanceof Cell stated
+                                && stated.isInsert()
+                                && stated.value().isReal()
+                                && stated.age().isBefore(name.stamp())
+                                && stated.needs().last().isAfter(name.stamp()));
     }
 
     /** A NULL under a key that the row has left is for the row that neighbours still have there, if there is one. */
