@@ -4,6 +4,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosswalk.core.store.StoredText;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
@@ -130,6 +131,9 @@ final class Merge {
                 i = -1;
             }
         }
+        if (parts.size() > 1 && rel.isName(column) && typed.isEmpty() && areEchoesOfUndone(rel, cells)) {
+            hear(rel, nameBefore(parts, column), cells);
+        }
         if (typed.size() == 1 && cells.isEmpty()) {
             cells.add(typed.get(0));
         } else if (!typed.isEmpty()) {
@@ -156,6 +160,26 @@ final class Merge {
             }
         }
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
+    }
+
+    /** Whether a name that this peer has given and taken back is all that its sources say, until they hear of that. */
+    private static boolean areEchoesOfUndone(Rel rel, List<Cell> names) {
+        return names.stream().allMatch(name -> name.route().isCopy)
+                && names.stream()
+                        .anyMatch(name -> name.isCorrection() && name.author().origin() == rel.peer);
+    }
+
+    /** The last that they gave of their own accord, or null. */
+    private static @Nullable Cell nameBefore(List<Image.Piece> parts, int column) {
+        return parts.stream()
+                .map(Image.Piece::life)
+                .filter(life -> !life.isLive())
+                .sorted(Comparator.comparing(Life::left).reversed())
+                .flatMap(life -> life.statements.stream())
+                .flatMap(support -> Stream.ofNullable(support.claim().cell(column)))
+                .filter(name -> !name.route().isCopy)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Whoever has done that has entered the row's name anew. */
