@@ -1,0 +1,62 @@
+# New numbers that race
+
+**The problem.** [Identity travels](identity-travels.md) made a host's new number a correction. It was still addressed by the key that its author saw, and nothing but a row's home knew that a number was taken.
+`one-database --judge LEDGER --without SHARED,FLAT --with OTHERS_NAMES --seed 30000 --seeds 400` failed 34 times at 7673e4d9. All 30 shrunk histories were read, and sorted by cause.
+
+| cause | histories | cure |
+|---|---|---|
+| A number typed under a key that the row has left, or leaves by an undo, moved nothing; or an undo wrote the former number as a new correction, which beat later ones | 18 | `FormerKeys`, and a take-back that goes nowhere |
+| An undo at a host with ids showed nothing until home had answered | 2 | The name that the sources gave before |
+| A reference lost its parent's birth when a home with ids had no way back | 2 | `Inheritance` keeps it for any `UNIQUE` column |
+| The end of a row under a corrected key buried the support that had just come there | 2, and `IDENTITIES` 320 | `Transition.hasBeenFollowed` |
+| A row with two predecessors that were equally like it had the edits of neither | 2 | It has those of both |
+| A newcomer merged for a hop with the row that was leaving its key | 1 | `OtherRoutes` reads the rows as written |
+| An own name of a host with ids stayed replaced after the later one was undone | 1 | `Merge.wasLeft` asks what the name needs |
+| One transaction renumbers a copy and deletes it, which the contract leaves open for values too | 1 | None |
+| Not about numbers | 1 | |
+
+## A number belongs to the row
+
+| option | result |
+|---|---|
+| Pass the edit on once, as `StrayEdits` does for values | Not built. It serves a number that comes after an unseen one. If home later undoes its own number, the row returns to a key that has never heard of the host's |
+| **The key under which it was typed goes on giving it to the row, wherever that is stored** | Chosen. With the take-back, 18 histories passed at the first run |
+| Also pass on every correction that has come home to a key which the row has left | Not built. A relay's ghost does not hear that a number was undone, so that number would win for good. Only those are passed on that came after the row had left |
+
+A number that was typed after the visit had ended, in the order of stamps, was lost too, and no judge drew that. The ghost now takes it home.
+
+An undo must show at once, although the source gives the row under the undone number until it has heard. The edit that does so was a correction with the undo's stamp.
+It now has the verb of an insert, so no mapping returns it, and counts only against the support that it was made for.
+
+## A number that is taken
+
+A host gives Ada the number that her home gives to Cy, unseen.
+
+| option | result |
+|---|---|
+| Home refuses the number, and its refusal travels | Not built. The host stops sending what has been refused, home's reason goes, and the two chase each other unless home remembers. A home with ids would no longer hold the transaction, which promise 3 asks for |
+| Hold the transaction at every peer | Not built. A hold hides nothing from mappings, so the peers beyond would still merge the two |
+| **Each peer keeps two inserts of one origin apart by itself** | Chosen. It needs no memory. Where the number is the key, the row stays and is listed. Where rows have ids, mappings read the former number, readers see both, and the usual hold follows |
+
+All 32 combinations of keys or ids, a pair, a triangle or one way, and both orders of stamps pass. Three things failed on the way:
+
+- The code's directory gave Cy the id of Ada, who had that name. Two inserts of one origin now never get one id.
+- On a triangle, Ada's copy by the longer route merged with Cy for one hop, and Cy went round the cycle with her birth for good.
+- A host with ids may merge two courses on purpose, by giving one the other's code. Three scenarios said so. The log did not tell that from a race, so such an edit now notes that its author saw the other's name.
+
+If the corrector does not have Cy, and passes Ada on to a third peer that has, the two are still one there. That peer lists a collision.
+
+## What the realistic networks had switched off
+
+`Rel.hasOneRowForABirth` was false as soon as a mapping of exams named its student in its head, as every consortium with ids does. So `OtherRoutes`, `StrayEdits` and the edits of an earlier visit did nothing there, while the ledger's networks mostly had them.
+A head that only names a parent no longer counts. That, and a look at the row's last visit in `IdChoice`, keep a filled id through a new number between two visits.
+
+## An exam that follows while something else waits
+
+An own new number showed at once, but an exam that followed it carried a regrade which was still on its way, and so was filed with that. It was missing until the regrade showed, once for 12 seconds.
+It now shows with the number, with the values that readers have under its stored key. In `term --seed 2000 --seeds 60 --rate 10`, 6 seeds had such a gap, and none has now.
+
+If it is the exam's delete that is on its way, mappings no longer have the exam, and nothing takes it along. The new number is then refused until the delete shows (seeds 2047 and 2050).
+Logging a cascade would let the number through, but the exam would vanish before the rest of the delete's transaction.
+
+An own exam for a student whose new number is held follows her for mappings, and not for readers: its patch is hidden for as long as that number is.
