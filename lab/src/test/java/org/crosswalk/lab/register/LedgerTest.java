@@ -25,7 +25,8 @@ class LedgerTest {
     @ValueSource(
             strings = {
                 "OUTAGES TWO_AWAY REUSE IDS DELETES NULLS UNDOS VISITS FLAT ONE_WAY HIDING",
-                "OUTAGES TWO_AWAY NAMES REUSE SWAPS MOVES IDS DELETES NULLS UNDOS VISITS ONE_WAY"
+                "OUTAGES TWO_AWAY NAMES REUSE SWAPS MOVES IDS DELETES NULLS UNDOS VISITS ONE_WAY",
+                "OUTAGES NAMES IDS DELETES NULLS SHARED FLAT"
             })
     void peersShowWhatTheLedgerGives(String names) {
         Set<Feature> features =

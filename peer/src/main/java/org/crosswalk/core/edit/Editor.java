@@ -69,7 +69,7 @@ public final class Editor implements VisibleRows {
         this.rows = rows;
         this.visibility = visibility;
         this.constraints = constraints;
-        sheet = new EditRunner(plan, constraints, visibility.tables(), new Tables(plan, rows.present()));
+        sheet = new EditRunner(plan, rows, constraints, visibility.tables(), new Tables(plan, rows.present()));
     }
 
     static void require(boolean holds, String code, Supplier<String> message) {

@@ -42,7 +42,7 @@ final class Following {
                         Stamps.of(stamp),
                         Taint.NONE,
                         Route.of(rel.place(column)),
-                        Tau.NONE,
+                        isChosen.test(column) && rel.isParent ? part.life().lastCame() : Tau.NONE,
                         null)
                 .referringTo(row.winner(column).parent()));
         return new Claim(part.life().birth(), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells);

@@ -1,5 +1,7 @@
 package org.crosswalk.core.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,6 +71,7 @@ final class OwnEvents {
 
     void log(EditRunner sheet) {
         List<Draft> drafts = sheet.drafts();
+        new KeptKeys(plan).requireNone(drafts);
         takeOvers.requireFreeKeys(drafts);
         Mergers mergers = new Mergers(plan, shown, drafts);
         mergers.deletedUnderAnotherKey(drafts).forEach(draft -> draft.isDeleted = true);
@@ -95,7 +98,10 @@ final class OwnEvents {
         } else if (!met.isEmpty() || draft.isParting()) {
             draft.typeRepeatedValues();
         }
-        if (draft.base != null && (draft.isDeleted || (draft.isMoved() && !draft.keepsItsAuthor()))) {
+        if (draft.leavesOthers() && draft.isMoved() && draft.rel.naming() == null) {
+            Image.Piece own = requireNonNull(requireNonNull(draft.base).own());
+            erase(draft.rel, own.key(), own.life().ownBirth(), Tau.NONE, Claim.STAYS_HERE | Claim.OWN_ROW_ALONE);
+        } else if (draft.base != null && (draft.isDeleted || (draft.isMoved() && !draft.keepsItsAuthor()))) {
             delete(draft, draft.base);
         }
         if (!draft.isDeleted) {
@@ -188,6 +194,16 @@ final class OwnEvents {
         for (Image.Piece part : editedParts(base)) {
             edit(draft.rel, part, cells);
         }
+        if (own != null && !base.parts().contains(own) && base.isShared()) {
+            // Where an own row is stored, a NULL would hide nothing of the entries that it meets under its corrected
+            // key.
+            Cell[] nulls = Arrays.stream(cells)
+                    .map(cell -> cell != null && cell.kind() == Cell.Kind.NULL ? cell : null)
+                    .toArray(Cell[]::new);
+            if (Arrays.stream(nulls).anyMatch(Objects::nonNull)) {
+                edit(draft.rel, base.parts().getFirst(), nulls);
+            }
+        }
         if (own != null && draft.isRecognised && draft.isParting()) {
             correctOtherNames(draft, base, met);
         }
@@ -274,7 +290,7 @@ final class OwnEvents {
         if (all.row(rel, key) instanceof Image held
                 && held.own() instanceof Image.Piece own
                 && shown.row(rel, key) == null) {
-            erase(rel, own, Tau.NONE);
+            erase(rel, own, Tau.NONE, false);
         }
 
         Cell[] cells = new Cell[rel.width];
@@ -311,11 +327,11 @@ final class OwnEvents {
         Life former = moved != null
                 ? moved.life()
                 : draft.base != null && draft.isMoved() && takeOvers.succeeds(draft.base) ? draft.base.life() : null;
-        Tau birth = moved != null ? moved.life().birth() : stamp.inRound(typedKeys.size());
+        Tau birth = moved != null ? moved.life().ownBirth() : stamp.inRound(typedKeys.size());
         draft.birth = birth;
         Cell exists = cell(
-                former != null && !former.identity().equals(Rel.entryOfBirth(birth))
-                        ? former.identity()
+                former != null && !former.ownIdentity().equals(Rel.entryOfBirth(birth))
+                        ? former.ownIdentity()
                         : entersNewcomers ? Claim.NEWCOMER : Claim.ENTERED,
                 Cell.Verb.INSERT,
                 stamp,
@@ -379,7 +395,8 @@ final class OwnEvents {
         Rel rel = draft.rel;
         boolean isOwn = base.own() != null;
         boolean isSameRow = isOwn || takeOvers.succeeds(base);
-        boolean takesOnlyOwn = isOwn && rel.naming() != null && !draft.hasTyped(rel.naming()) && !rel.isName(column);
+        boolean takesOnlyOwn = !rel.isName(column)
+                && (draft.leavesOthers() || (isOwn && rel.naming() != null && !draft.hasTyped(rel.naming())));
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
                 .filter(cell -> !isOwn || rel.isName(column) || !cell.hasComeHome())
@@ -460,13 +477,16 @@ final class OwnEvents {
     }
 
     private void delete(Draft draft, Image row) {
-        deletion.forEachPart(draft, row, (part, saw) -> erase(draft.rel, part, saw));
+        deletion.forEachPart(draft, row, (part, saw) -> erase(draft.rel, part, saw, !draft.isDeleted));
     }
 
     /** With 0 for what it saw, nothing is deleted elsewhere. */
-    private void erase(Rel rel, Image.Piece part, Tau saw) {
-        boolean isAlone = part.life().births().size() == 1 && part.life().isOnlyOwn();
-        int flags = (saw.isNone() ? Claim.STAYS_HERE : 0) | (isAlone ? Claim.OWN_ROW_ALONE : 0);
+    private void erase(Rel rel, Image.Piece part, Tau saw, boolean isMoved) {
+        boolean isAlone = (part.life().births().size() == 1 || saw.isNone())
+                && part.life().isOnlyOwn();
+        int flags = (saw.isNone() ? Claim.STAYS_HERE : 0)
+                | (isAlone ? Claim.OWN_ROW_ALONE : 0)
+                | (isAlone && isMoved && rel.isParent ? Claim.RENAMED : 0);
         // Two rows are one until the end of the first has arrived. The delete is for both.
         Stream<Tau> successors = part.life().statements().stream()
                 .map(Statement::claim)
@@ -489,7 +509,7 @@ final class OwnEvents {
                         && !present.births().has(seen.life().birth())
                         && seen.life().births().has(present.birth())
                 ? present.birth()
-                : seen.life().birth();
+                : seen.life().ownBirth();
     }
 
     private void add(Rel rel, List<Value> key, int kind, Claim body) {

@@ -58,6 +58,8 @@ public record Claim(
     static final int DISPLACED = 256;
     /** In an own delete: its author saw only the own row, so one that another peer has entered under that key stays. */
     public static final int OWN_ROW_ALONE = 512;
+    /** Beside that flag: the row goes on under another key. Children that its author has not seen do not keep it under this one. */
+    public static final int RENAMED = 16384;
     /** In a patch: it is a {@link KeptCorrection}. */
     public static final int KEPT = 1024;
     /** In a patch: it has the present names of its row's parents. See {@link Referents}. */

@@ -31,7 +31,7 @@ record Derivation(
     /** The same for all that this head says for this anchor, under whatever key. */
     int line() {
         return Long.hashCode(mix(
-                mix(target.id, witness.part().life().birth.hash()),
+                mix(target.id, birthOfAnchor(target, witness).hash()),
                 target.anchor == match.join().start ? 0 : witness.part().key().hashCode()));
     }
 
@@ -42,13 +42,28 @@ record Derivation(
                         .map(row -> row.life().birth)
                         .max(Tau::compareTo)
                         .orElseThrow()
-                : witness.part().life().birth;
+                : birthOfAnchor(target, witness);
+    }
+
+    /** Only a copy tells the entries of its source apart. */
+    static Tau birthOfAnchor(Target target, Image.Witness witness) {
+        Life life = witness.part().life();
+        return target.canMove && !target.isCounted ? life.birthOf(witness.statement()) : life.birth;
     }
 
     /** A cell's values. A child reads its parent's face first. */
     List<Cell> read(Spot spot) {
         Image row = match.rows()[spot.atom()];
         int position = row.rel().keyPlace[spot.column()];
+        if (spot.atom() == target.anchor
+                && row.witnesses().size() > 1
+                && (position >= 0 || row.rel().isName(spot.column()))
+                && isOnlyAnotherEntrys(row.winner(spot.column()), spot.column())) {
+            return List.of(
+                    witness.claim().cell(spot.column()) instanceof Cell own
+                            ? own.before(null)
+                            : witness.claim().support().asKey(witness.part().key(), position));
+        }
         if (spot.atom() == target.anchor
                 && position >= 0
                 && !witness.is(row.witnesses().get(0))) {
@@ -78,6 +93,24 @@ record Derivation(
         return cells.getFirst().taint().isEmpty() || !row.rel().isName(spot.column())
                 ? cells
                 : leastTaintedFirst(cells);
+    }
+
+    /** Whether an edit has only brought another entry to this one's name. It is then none of this one, and must not go to its home. */
+    private boolean isOnlyAnotherEntrys(Cell name, int column) {
+        Life life = witness.part().life();
+        if (name.isInsert()
+                || (row(target.anchor).rel().keyPlace[column] < 0
+                        && witness.claim().cell(column) == null)) {
+            return false;
+        }
+        List<Tau> bringers = life.statements.stream()
+                .filter(support -> support.claim().cell(column) instanceof Cell said
+                        && said.age().equals(name.age()))
+                .map(life::birthOf)
+                .toList();
+        return !bringers.isEmpty()
+                && !bringers.contains(life.birthOf(witness.statement()))
+                && !(witness.claim().is(Claim.MOVED) && life.since.equals(name.age()));
     }
 
     /** A name that several peers have entered needs none of them in particular. */
@@ -115,7 +148,7 @@ record Derivation(
                 .toList();
         return !corrected.isEmpty()
                 && corrected.stream()
-                        .noneMatch(life -> life.birth.equals(witness.claim().birth()));
+                        .noneMatch(life -> life.entries().has(witness.claim().birth()));
     }
 
     /** The value that counts in a cell: a loser if one is put in its place, else the winner. */
@@ -139,7 +172,7 @@ record Derivation(
         }
         return new Home(
                 target.rule.tables[atom],
-                part.life().birth,
+                atom == target.anchor ? birthOfAnchor(target, witness) : part.life().birth,
                 isOpen ? key : speaker.plan.seal.close(key),
                 true,
                 atom == target.anchor

@@ -68,6 +68,10 @@ final class Destination {
                 && !hasBeenMovedAtHome()) {
             speaker.stop(rule);
         }
+        if (kind == Kind.SUPPORT && NamedParent.entryAt(derivation, key) instanceof Home entry) {
+            home = entry;
+            kind = Kind.RETURN;
+        }
         return kind == Kind.SUPPORT
                 ? new Address(key, derivation.birth())
                 : home == null ? null : new Address(home.key(), home.birth());

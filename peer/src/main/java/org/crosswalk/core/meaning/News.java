@@ -266,7 +266,17 @@ final class News {
     private boolean followsAnOwnRename(Cell key, Target.Formula formula) {
         return key.author().origin() == speaker.plan.self
                 && witness.claim().root().origin() != speaker.plan.self
-                && followsARename(key, formula);
+                && (key.verb() == Cell.Verb.CORRECTION ? isOfAGatheredParent(formula) : followsARename(key, formula));
+    }
+
+    /** No reference names such a parent, so its children's keys must take its new name all the way home. */
+    private boolean isOfAGatheredParent(Target.Formula formula) {
+        Spot from = formula.owners().getFirst();
+        Image parent = derivation.row(from.atom());
+        return from.atom() != target.anchor
+                && parent.rel().isName(from.column())
+                && parent.winner(from.column()).isCorrection()
+                && parent.isGathered();
     }
 
     private boolean isName(Target.Formula formula) {

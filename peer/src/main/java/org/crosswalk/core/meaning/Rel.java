@@ -171,7 +171,7 @@ public final class Rel {
                     births = State.plus(births, entryOfBirth(life.birth));
                     births =
                             !hasRows || births.contains(life.identity()) ? births : State.plus(births, life.identity());
-                    Stamps last = life.lastOfSeveral();
+                    Stamps last = life.isLive() && life.births.size() > 1 ? life.entries() : life.lastOfSeveral();
                     for (int i = 0; i < last.size(); i++) {
                         Value entry = entryOfBirth(last.get(i));
                         births = births.contains(entry) ? births : State.plus(births, entry);

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /**
  * A claim as a row keeps it.
@@ -47,6 +48,15 @@ public record Statement(long source, Claim said, Claim claim, Stamps members) {
 
     boolean isOf(Stamps births) {
         return claim.birth().isSome() ? births.has(claim.birth()) : members.any(births::has);
+    }
+
+    /** Whether it is an insert of this very row or a copy of one, and not gathered from other rows. */
+    boolean isEntry() {
+        return claim.latest().isSome()
+                && claim.birth().isSome()
+                && claim.exists()
+                && !(claim.support().content() instanceof Value.Null)
+                && !claim.is(Claim.MENTION);
     }
 
     public boolean isOwn() {
