@@ -15,6 +15,8 @@ A key that passes on is an update there, whose key does not change, so no forgot
 | Make steps of the history, and use the code for the stream | The cure for the whole kind. The history has no births, so it waits for exports that name a row's identity |
 | **Follow the row through the history** | `PastMoves` did that already for waiting edits, and now gives the changes on the way too. If a second reload was sent together with the first, the peer has never had the backup's key. So a forgotten move is followed from where it began |
 
+That cured a test of own rows, and the seed still failed. The history had no `moved_from` for a row that took another's key by a corrected id, since such a row has no event of that. It listed a swap of filled ids as updates of two rows, for every reader. `Moves` now looks at those too.
+
 Seed 6015 was another fault. The history found a visit under its guest's new number, but the peer then did not know it by its values, since another row had had that key. A row that has had all the values is now named as it is.
 
 ## Which rows were one transaction

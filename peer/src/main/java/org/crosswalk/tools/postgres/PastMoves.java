@@ -75,10 +75,9 @@ final class PastMoves {
         }
     }
 
-    /** Whether a row that a forgotten move has brought to its key is not the one that the peer has there. */
-    boolean hasForgottenMoveAwayFrom(RowKey key, SharedTable shared, List<Value> row) throws IOException {
-        return origins.containsKey(shared.keyOf(row))
-                && !key.equals(lifeOf(shared, row).key());
+    /** Whether a forgotten move has brought a row to this key of the bases. Its values there may be none that the peer has shown. */
+    boolean isReachedByAForgottenMove(RowKey key) {
+        return origins.containsKey(key);
     }
 
     /** Null unless it lives on under another key. */

@@ -111,8 +111,8 @@ final class UnsharedValues {
         if (change.before() == null || !(change.newKey() instanceof RowKey key)) {
             return false;
         }
-        if (pastMoves.hasForgottenMoveAwayFrom(key, shared, change.before())) {
-            return true;
+        if (pastMoves.isReachedByAForgottenMove(change.key())) {
+            return !key.equals(pastMoves.lifeOf(shared, change.before()).key());
         }
         if (change.staysPut()) {
             return areIn(shared) && (laterRows.has(key) || isOfAnEarlierRow(change, change.before()));

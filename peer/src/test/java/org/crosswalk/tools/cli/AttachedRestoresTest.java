@@ -76,10 +76,16 @@ class AttachedRestoresTest extends WithLikeCampuses {
     @CsvSource({"0, 0", "1, 0", "2, 0", "0, 1", "0, 2"})
     void idsThatTheBackupHasPassedOnAreNotPassedOnAgainWithoutTheStream(int reloadsSentWithIt, int laterReloads)
             throws Exception {
-        north("ALTER TABLE student ADD account text;" + student("S1", "Ann") + student("S2", "Bob")
-                + student("S3", "Cy") + "UPDATE student SET account = name");
+        north("ALTER TABLE student ADD account text;" + student("S1", "Ann") + student("S2", "Bob"));
+        attach("north");
+        south(
+                "INSERT INTO student (id, number, name) VALUES (7, 'S3', 'Cy'); INSERT INTO exam (id, student, term, name) VALUES (7, 7, 1, 'Cy')");
+        awaitRows("north", "SELECT count(*) FROM exam", "3");
+        stopAttach("north");
+        north("UPDATE student SET account = name, by_north = CASE name WHEN 'Cy' THEN NULL ELSE 'first' END");
         backUpAfter("UPDATE student SET by_north = 'late' WHERE name = 'Bob';" + RELOAD);
-        north("UPDATE crosswalk.state SET event = '0-0';" + RELOAD.repeat(reloadsSentWithIt));
+        north("UPDATE crosswalk.state SET event = '0-0'; UPDATE student SET by_north = 'between' WHERE name = 'Ann';"
+                + RELOAD.repeat(reloadsSentWithIt));
         attach("north");
         stopAttach("north");
         north("UPDATE student SET by_north = 'later' WHERE name = 'Ann';" + RELOAD.repeat(laterReloads));
