@@ -3,6 +3,7 @@ package org.crosswalk.host.process;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.credentials.PrivateFiles;
 import org.crosswalk.host.rocks.DataFolder;
+import org.crosswalk.host.rocks.RocksStore;
 import org.crosswalk.model.network.Network;
 
 /** Starts peers in the background, a few at a time, and waits until they answer. */
@@ -85,11 +87,12 @@ public final class Starter {
         List<String> shared = ClassCache.addTo(ProgramFiles.peerOptions(), peers.size());
         Set<String> together = new TreeSet<>(peers);
         Background.in(folder).forEach(other -> together.add(other.name()));
-        Shares shares = new Shares(network, together, CORES);
+        Shares shares =
+                new Shares(network, Maps.toMap(together, name -> RocksStore.storedBytes(folder.resolve(name))), CORES);
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
             lock.lock();
             CountDownLatch unprepared = new CountDownLatch(Set.copyOf(peers).size());
-            return StatusSurvey.each(peers, name -> {
+            return StatusSurvey.each(peers.stream().sorted(shares.order()).toList(), name -> {
                 try {
                     return start(new Background(folder, name), shares, shared, unprepared);
                 } catch (IOException e) {
