@@ -197,7 +197,25 @@ final class Referents {
             return null;
         }
         // Not the merged row: within a transaction that swaps two names, each row is bound to the other for a round.
-        return tables.ghost(parents, last);
+        Image parent = tables.ghost(parents, last);
+        return !last.life().isLive() && hasAnotherId(parent, reference, written) ? null : parent;
+    }
+
+    /** Whether the reference leads to a row that has taken this one's place and its UNIQUE values, as another peer's new id for it does. */
+    private boolean hasAnotherId(Image ghost, Table.ForeignKey reference, List<Cell> written) {
+        Rel parents = ghost.rel();
+        return reference.parentColumns().equals(parents.table.key())
+                && tables.row(
+                                parents,
+                                written.stream()
+                                        .map(cell -> tables.binding.resolve(cell.value()))
+                                        .toList())
+                        instanceof Image holder
+                && holder.life().birth.txn().equals(ghost.life().left)
+                && parents.table.uniques().stream()
+                        .map(Rel::ints)
+                        .anyMatch(name -> holder.at(name).equals(ghost.at(name))
+                                && !ghost.at(name).contains(Value.NULL));
     }
 
     private boolean leadsToIt(Access access, Table.ForeignKey reference, List<Cell> written) {
