@@ -69,6 +69,8 @@ public record Claim(
     static final int LOOKED_UP = 4096;
     /** In an empty patch: readers still saw its row, whose end was held, when this edition came. So its new mappings give that row with this flag, and end it. */
     public static final int STILL_SEEN = 2048;
+    /** In an empty patch for a row that has left: it goes on under another key, where its late corrections count. */
+    static final int GOES_ON = 65536;
 
     /** The value of a support whose row inherits no children from one that its transaction ends. A transaction that keeps such children only replaces their parent. */
     public static final Value NEWCOMER = new Value.Text("n");
