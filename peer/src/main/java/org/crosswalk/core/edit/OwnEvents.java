@@ -194,7 +194,9 @@ final class OwnEvents {
         for (Image.Piece part : editedParts(base)) {
             edit(draft.rel, part, cells);
         }
-        if (own != null && !base.parts().contains(own) && base.isShared()) {
+        if (own != null && showsWhereItNoLongerIs(base, own)) {
+            edit(draft.rel, base.parts().getFirst(), cells);
+        } else if (own != null && !base.parts().contains(own) && base.isShared()) {
             // Where an own row is stored, a NULL would hide nothing of the entries that it meets under its corrected
             // key.
             Cell[] nulls = Arrays.stream(cells)
@@ -207,6 +209,14 @@ final class OwnEvents {
         if (own != null && draft.isRecognised && draft.isParting()) {
             correctOtherNames(draft, base, met);
         }
+    }
+
+    /** Whether an own row has followed its parent to one key, and on to another that readers have yet to see. Its stored values no longer reach the first. */
+    private boolean showsWhereItNoLongerIs(Image row, Image.Piece own) {
+        List<Value> key = row.parts().getFirst().key();
+        return !row.parts().contains(own)
+                && !(rows.get(row.rel(), key).state().live(row.rel()) instanceof Life present
+                        && present.births().has(own.life().birth()));
     }
 
     private static List<Image.Piece> editedParts(Image row) {

@@ -8,6 +8,7 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.KeptGuard;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.RowsLetThrough;
@@ -113,7 +114,9 @@ final class KeptGuards {
                 && gone.isSome()
                 && row.stateAt(gone.previous()).live(row.rel) instanceof Life life
                 && life.statements().getFirst().claim() instanceof Claim last
-                && last.birth().isSome()) {
+                && last.birth().isSome()
+                && !KeptGuard.hasFollowed(
+                        new Tables(core.plan, core.rows.present().before(endOf(gone))), row.rel, row.key, last)) {
             Claim kept = KeptGuard.of(last);
             boolean isDeleted = end.kind == State.END && end.body.birth().isSome();
             return Change.between(row, kept, gone, kept.ended(isDeleted), now);

@@ -1,9 +1,12 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,19 @@ public final class KeptGuard {
                 && body.birth().isNone()
                 && !body.is(Claim.MOVED)
                 && plan.circles(rel);
+    }
+
+    /** Whether a row has left its key only because its parents have new numbers. The tables are those after that transaction. */
+    public static boolean hasFollowed(Tables after, Rel rel, List<Value> key, Claim last) {
+        return after.liveKeysOf(rel, key, last.birth())
+                .map(other -> requireNonNull(after.row(rel, other)))
+                .anyMatch(heir -> IntStream.range(0, key.size()).allMatch(place -> {
+                    Cell was = last.support().asKey(key, place);
+                    Cell now = heir.winner(rel.key[place]);
+                    return was.namesItsParent()
+                            ? was.parent().equals(now.parent())
+                            : was.value().equals(now.value());
+                }));
     }
 
     /** Whether an event may change a value that lets rows through. The end of a patch does not say what it had given. */

@@ -114,7 +114,9 @@ final class Merge {
                 hear(rel, said, cells);
             }
             for (Mark mark : part.life().marks) {
-                if (mark.column() == column && !isCleared(column, mark.stamp(), parts)) {
+                if (mark.column() == column
+                        && !isCleared(column, mark.stamp(), parts)
+                        && !isOfAnEarlierStay(mark, part.life())) {
                     typed.add(
                             rel.isName(column)
                                             && (wasLeft(mark, parts, witnesses)
@@ -180,6 +182,13 @@ final class Merge {
                 .filter(name -> !name.route().isCopy)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** An own row that comes back to a corrected key brings its stored values, which are later than what was typed here for its readers. */
+    private static boolean isOfAnEarlierStay(Mark mark, Life life) {
+        return mark.cell().verb() == Cell.Verb.UPDATE
+                && mark.stamp().isBefore(life.since)
+                && life.statements.getFirst().isOwnUnderACorrectedKey();
     }
 
     /** Whoever has done that has entered the row's name anew. */
