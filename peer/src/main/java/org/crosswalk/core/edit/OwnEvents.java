@@ -38,6 +38,7 @@ final class OwnEvents {
 
     private final Plan plan;
     private final Rows rows;
+    private final Visibility visibility;
     private final Tables shown;
     private final Tables all;
     private final Deletion deletion;
@@ -55,6 +56,7 @@ final class OwnEvents {
         this.plan = plan;
         this.rows = rows;
         this.stamp = stamp;
+        this.visibility = visibility;
         shown = visibility.tables();
         all = new Tables(plan, rows.present());
         deletion = new Deletion(rows, visibility, constraints, shown, all);
@@ -299,6 +301,7 @@ final class OwnEvents {
         List<Value> key = EditRunner.pick(draft.spelled, rel.key);
         if (all.row(rel, key) instanceof Image held
                 && held.own() instanceof Image.Piece own
+                && !showsElsewhere(held, own)
                 && shown.row(rel, key) == null) {
             erase(rel, own, Tau.NONE, false);
         }
@@ -363,6 +366,15 @@ final class OwnEvents {
         if (draft.base != null && former != null) {
             clearAgain(draft, draft.base, key, birth);
         }
+    }
+
+    /** An own row is not held if readers only have it under another key, since its parent's new number has yet to show. */
+    private boolean showsElsewhere(Image row, Image.Piece own) {
+        return !row.parts().contains(own)
+                || !visibility
+                        .state(row.rel(), own.key())
+                        .correctedKey(row.rel(), own.life().birth())
+                        .isEmpty();
     }
 
     /** A reference in a key that an edit has pointed to another parent counts as an update, like any other reference. Null if none has. */
