@@ -60,3 +60,24 @@ If it is the exam's delete that is on its way, mappings no longer have the exam,
 Logging a cascade would let the number through, but the exam would vanish before the rest of the delete's transaction.
 
 An own exam for a student whose new number is held follows her for mappings, and not for readers: its patch is hidden for as long as that number is.
+
+## What fresh seeds and generated scenarios found
+
+`IDENTITIES` failed 8 of its first 2,400 seeds after all this, and then 3 of the next 2,000. A throwaway generator wrote 1,300 scenarios in which a host edits exams while new numbers are held, since no judge allows a hold.
+
+| what went wrong | found by | cure |
+|---|---|---|
+| A correction was orphaned if its exam had never had, in the order of stamps, the key that it was typed under | 7 seeds of `IDENTITIES`, and `term` 2050 | An exam whose parent has moved counts as moved, whoever has renumbered it and wherever it has followed |
+| An own exam that had been renumbered and renumbered back vanished when it next followed | `IDENTITIES` 2106 | Its corrected key was made from its first insert, which had ended. Ended ones are left out |
+| An exam that was entered while a swap waited or was held erased another | `IDENTITIES` 2738, and 6 of the first 900 scenarios | An insert replaces a held own row under its key. One that readers have under another key is not held |
+| An own exam could not be regraded while its student's second number waited | `term` 2050 | The edit is also written where readers have it. At first that copy came back with a later number, and so it now counts for that stay only |
+| A laptop's late number was taken for the end of her enrolment, which was then kept. The host had her twice in the past, and lost her id | `term` 2050 | A guard that has only followed its parents is not kept |
+
+## What is left
+
+- If the corrected number is taken, a regrade that its author typed under that number meanwhile is listed as an orphan. The exam has never had that key, and nothing has moved it.
+- A home with ids that changes a student's id takes her number along as its own. If it has not heard that the number was undone, that stays (`LEDGER` 20304).
+- An undo that is made offline shows the key from before the undone number, although another peer has given a later one (`LEDGER --without SHARED,FLAT --with OTHERS_NAMES` 30353). Returns for a key that the row has left are not passed on, for the reason above.
+- A swap at a relay of a diamond can hide both students there while another peer is away (30045 of the same).
+- An exam from a peer without a table of students names no parent, and is held. Giving it to whoever had that number last would also take the exam of a newcomer who is yet to be entered.
+- Seed 1 of `nested_ids` spent a quarter of its iterations in `Succession`, which asked the index of births again for each former key. Asking once took the run, with its judges, from 219 to 186 million. That is still far above the 50 million of ddbad5c7.
