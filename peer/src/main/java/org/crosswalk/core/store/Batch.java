@@ -223,7 +223,8 @@ public final class Batch {
             last--;
         }
         byte[] after = Arrays.copyOf(prefix, last + 1);
-        after[last]++;
+        // Not an increment. With that, optimised code of JDK 25.0.3 has now and then scanned the next prefix too.
+        after[last] = (byte) (prefix[last] + 1);
         return after;
     }
 
