@@ -55,6 +55,7 @@ Each of these was traced by printing every event of a shrunk history. Most were 
 | A new id for another peer's renamed parent was refused or held | Children followed the ghost back to its old id | They stay with a row that has taken its place and name | `a-laptop-gives-a-renamed-course-a-new-id-with-an-exam` |
 | An exam vanished beside a swap | The delete of an own course ends its updates, so its rename looked undone. A hidden exam sent that home as a move to the key that it had already | Names are read as they were before the delete | `an-exam-outlasts-the-delete-of-its-renamed-course-beside-a-swap` |
 | An undone grade stayed at home while a peer was away | The undo ended the copies that were there. A third peer then *began* to return the absent one's | The row remembers the undo until its transaction ends | `an-undone-grade-is-not-returned-by-way-of-an-absent-peer` |
+| A hidden exam came back after two rival numbers | Its delete was typed again under a key at which the row had only just come, and so left no ghost to follow | It is taken along like an earlier one | `a-hidden-exam-stays-hidden-through-two-rival-numbers` |
 | A regrade counted, and was listed as an orphan | To a laptop that does not get the new key, a move is a delete | The old key answers the regrade with an empty patch (`GOES_ON`). A flag on the end would have had to be stored in every ghost | `4-an-offline-regrade-that-counts-under-a-new-key-is-no-orphan` |
 
 ## An undo behind a held grade
@@ -72,6 +73,12 @@ The undo changes nothing in that cell at home, so the campus that holds the late
 
 It costs two events for each such cell and hop. A value that a child takes from its parent's row is not covered, nor is a return.
 
+## A scan that ran past its prefix
+
+While `one-database --judge LEDGER --seed 20228` was shrunk, `status` met a key that begins with `w` in a scan of the prefix `v`. The source cannot do that: the end of the scan is the prefix with its last byte raised by one.
+It happened in 3 of 4 runs under JDK 25.0.3 with the parallel collector, and not in one run each without the optimising compiler or without its escape analysis. With an assignment in place of the increment in `Batch.after`, it happened in none of 3.
+So we take it for a fault of that compiler. A program of ten lines with the same shape did not show it, and no test does.
+
 ## Not cured
 
 - **A NULL and a delete of one row in one transaction** are only a delete, so the correction stays at home. Apart, the NULL takes it back.
@@ -80,3 +87,5 @@ It costs two events for each such cell and hop. A value that a child takes from 
 - **`a-laptop-repeats-exams-of-a-recoded-course`** ends with the same values in any order, but a course's placeholder has another name. Some speaker is not woken. A first guess is `Reading.sibling`, which notes no read.
 - **A relay that has hidden a student, and gets an exam of hers,** lets the exam state her to a third peer, which gives her back. The exam then stops stating her, and so on until the chase is stopped (`properties`, on `named`). `NamedParent.speaksForItself` should not count a row that only its own children have brought.
 - **An exam that has followed its course into an own one** falls back to its stored code when the renamed entry is deleted, and the delete is held (`one-database --judge TWINS --seed 5074`).
+- **An undone regrade shows again while its author is offline,** if its echo had come with a new key of the exam and the author then renumbers the student (`one-database --judge LEDGER --seed 20011`).
+- **Two holds are missing** in `simulate --with undos,contests --only 3020,3039`. Neither is traced.

@@ -54,7 +54,7 @@ final class MovedDeletes {
                 List<Image.Piece> heirs =
                         State.minus(heirs(speaker, ghost), heir -> hasLeftADeletedParent(speaker, heir, delete));
                 if (rel.hasOneRowForABirth || !delete.isOwn() || isAlone(heirs, ghost, speaker.txn)) {
-                    heirs.forEach(heir -> speaker.erase(event(speaker, item, heir.key(), delete)));
+                    heirs.forEach(heir -> speaker.erase(event(speaker, item, heir, delete)));
                 }
             }
         }
@@ -127,9 +127,11 @@ final class MovedDeletes {
                 .forEach(key -> KeyedEdit.send(speaker, speaker.rel, key, State.UNDO, body));
     }
 
-    /** A delete of this transaction counts as typed under the new key, and goes on from there. An earlier one has gone on already. */
-    private static Given event(Speaker speaker, State item, List<Value> key, Erasure delete) {
-        boolean isLate = delete.isOwn() && delete.stamp().equals(speaker.txn);
+    /** A delete of this transaction counts as typed under the new key, and goes on from there. One that came before the move has gone on already. */
+    private static Given event(Speaker speaker, State item, Image.Piece heir, Erasure delete) {
+        boolean isLate = delete.isOwn()
+                && delete.stamp().equals(speaker.txn)
+                && heir.life().since.isBefore(speaker.txn);
         Tau saw = item.passing.stream()
                 .filter(passing -> passing.column() == Erasure.ROW)
                 .map(Erasure::until)
@@ -156,7 +158,7 @@ final class MovedDeletes {
         return new Given(
                 speaker.plan.self,
                 Plan.SCOUT,
-                key,
+                heir.key(),
                 List.of(new Value.Int(speaker.rel.index), Value.NULL),
                 State.ERASE,
                 delete.isOwn() ? KeyedEdit.SOURCE : speaker.source(0),
