@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
-import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.reach.Guards;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.delivery.Notice;
@@ -38,7 +37,7 @@ public final class Gate implements Pages.Listener {
     private final OpenGuards openGuards;
     private final NoticeWriter noticeWriter;
     private final StaleRows staleRows;
-    private final HiddenChildren hiddenChildren;
+    private final HiddenRelatives hiddenRelatives;
     private final WaveTable waves;
     private final Precedence precedence;
     private final Completeness completeness;
@@ -63,7 +62,7 @@ public final class Gate implements Pages.Listener {
         LocalFacts facts = new LocalFacts(plan, batch, rows, visibility, keys);
         noticeWriter = new NoticeWriter(plan, rows, guards, constants, facts, this::isUnsettled);
         staleRows = new StaleRows(plan, rows, constants);
-        hiddenChildren = new HiddenChildren(new Constraints(plan, rows, visibility), visibility);
+        hiddenRelatives = new HiddenRelatives(plan, rows, visibility);
         waves = new WaveTable(plan, batch);
         precedence = new Precedence(waves, visibility, pages);
         completeness = new Completeness(
@@ -162,8 +161,8 @@ public final class Gate implements Pages.Listener {
         return keys;
     }
 
-    HiddenChildren hiddenChildren() {
-        return hiddenChildren;
+    HiddenRelatives hiddenRelatives() {
+        return hiddenRelatives;
     }
 
     StaleRows staleRows() {
