@@ -58,7 +58,7 @@ final class FormerKeys {
     static Image withLateNumber(Tables now, Image ghost) {
         Rel rel = ghost.rel();
         Life life = ghost.life();
-        if (!rel.isParent || rel.naming != null || !life.editsKeyOf(rel)) {
+        if (!rel.isParent || rel.naming != null || !life.editsKeyOf(rel) || !hasAWayBack(rel, life)) {
             return ghost;
         }
         List<List<Cell>> cells = new ArrayList<>(ghost.cells());
@@ -77,6 +77,16 @@ final class FormerKeys {
                     values[mark.column()] = mark.cell().value();
                 });
         return new Image(rel, ghost.parts(), ghost.witnesses(), cells, values);
+    }
+
+    /** Whether a number came too late for its row, and cannot go home: round a ring, the next peer knows the row only by its former key. */
+    static boolean isStranded(Rel rel, Life ghost, Mark mark) {
+        return rel.isParent && isNewNumber(rel, mark) && mark.stamp().isAfter(ghost.left) && !hasAWayBack(rel, ghost);
+    }
+
+    private static boolean hasAWayBack(Rel rel, Life ghost) {
+        return Arrays.stream(rel.targets)
+                .anyMatch(table -> Home.in(ghost.statements.getFirst().claim().homes(), table) != null);
     }
 
     /** Of rows that were one by their key, the correction is for those that have kept it. */

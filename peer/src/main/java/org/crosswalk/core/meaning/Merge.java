@@ -168,7 +168,8 @@ final class Merge {
     private static boolean areEchoesOfUndone(Rel rel, List<Cell> names) {
         return names.stream().allMatch(name -> name.route().isCopy)
                 && names.stream()
-                        .anyMatch(name -> name.isCorrection() && name.author().origin() == rel.peer);
+                        .anyMatch(name -> name.verb() == Cell.Verb.CORRECTION
+                                && name.author().origin() == rel.peer);
     }
 
     /** The last that they gave of their own accord, or null. */
