@@ -73,8 +73,20 @@ An own exam for a student whose new number is held follows her for mappings, and
 | An own exam could not be regraded while its student's second number waited | `term` 2050 | The edit is also written where readers have it. At first that copy came back with a later number, and so it now counts for that stay only |
 | A laptop's late number was taken for the end of her enrolment, which was then kept. The host had her twice in the past, and lost her id | `term` 2050 | A guard that has only followed its parents is not kept |
 
+Two of these cures made faults of their own, which other judges found within the hour. The name from before an undo also showed for a code that had only come round a ring (`TWINS`). And a ghost with a late number addressed its other corrections by that number, which lost them on a ring. Such a number is now listed.
+
+| judge | 7673e4d9 | now |
+|---|---|---|
+| `LEDGER --without SHARED,FLAT --with OTHERS_NAMES --seed 30000 --seeds 400` | 34 | 7, of which 4 only during an outage |
+| `IDENTITIES` | 1 of the first 400 | 2 of 2,000 fresh seeds, from 5000 on |
+| `term --seed 2000 --seeds 60 --rate 10` | 14 | 6 |
+
+The last column includes other work of the same day, and a seed of `term` tells another story with each change.
+
 ## What is left
 
+- On a triangle, a host with ids that swaps two campuses' students can give one's exam to the other (`IDENTITIES` 5398, and perhaps 5892). For a hop a return spells the exam's parent by a corrected name and without its birth, and the two keep chasing each other. 7673e4d9 has that too.
+- A host that fills an id offline, after the visit has ended and before it hears of a new number and a second visit, finds that id listed as an orphan (`term` 2043). A row takes the id of its last visit only if that was filled by then, since any other id may be named by edits in earlier logs.
 - If the corrected number is taken, a regrade that its author typed under that number meanwhile is listed as an orphan. The exam has never had that key, and nothing has moved it.
 - A home with ids that changes a student's id takes her number along as its own. If it has not heard that the number was undone, that stays (`LEDGER` 20304).
 - An undo that is made offline shows the key from before the undone number, although another peer has given a later one (`LEDGER --without SHARED,FLAT --with OTHERS_NAMES` 30353). Returns for a key that the row has left are not passed on, for the reason above.
