@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,8 @@ final class PastMoves {
     /** By their keys in the bases, the rows as the peer has had them before moves that were not sent again. */
     private final Map<RowKey, List<Value>> origins = new HashMap<>();
 
+    private RowSource copy = _ -> Map.of();
+
     PastMoves(PeerRows peer) {
         this.peer = peer;
     }
@@ -80,11 +83,40 @@ final class PastMoves {
         return origins.containsKey(key);
     }
 
+    /** The peer goes on during a comparison, so its history may lead further than the copy of its tables. */
+    void stopAt(RowSource copyOfThePeer) {
+        copy = copyOfThePeer;
+    }
+
     /** Null unless it lives on under another key. */
     @Nullable
-    RowKey newKeyOf(SharedTable shared, List<Value> row) throws IOException {
-        RowKey found = lifeOf(shared, row).key();
+    RowKey newKeyOf(SharedTable shared, List<Value> row) throws SQLException, IOException {
+        RowKey found = keyOf(shared, row);
         return shared.keyOf(row).equals(found) ? null : found;
+    }
+
+    /** The one that it has in the copy. Null if it is deleted. */
+    @Nullable
+    RowKey keyOf(SharedTable shared, List<Value> row) throws SQLException, IOException {
+        Life life = lifeOf(shared, row);
+        if (life.now != null
+                && life.changes.stream().anyMatch(past -> past.change().isMove())) {
+            List<List<Value>> states = Lists.transform(
+                    life.changes, past -> Objects.requireNonNull(past.change().after()));
+            var copied = copy.find(states.stream()
+                    .map(shared::keyOf)
+                    .filter(RowKey::isReal)
+                    .distinct()
+                    .toList());
+            for (List<Value> state : states.reversed()) {
+                if (copied.get(shared.keyOf(state)) instanceof List<Value> there
+                        && shared.all().stream()
+                                .allMatch(i -> Placeholders.mayShowAs(shared, i, state.get(i), there.get(i)))) {
+                    return shared.keyOf(state);
+                }
+            }
+        }
+        return life.key();
     }
 
     /** Of the rows that have had its key, it is the last that has had most of its values. */
@@ -127,7 +159,7 @@ final class PastMoves {
     }
 
     /** Whether the history has the end of this row, and does not lead from there to this key. */
-    boolean hasEndedElsewhereThan(RowKey key, SharedTable shared, List<Value> row) throws IOException {
+    boolean hasEndedElsewhereThan(RowKey key, SharedTable shared, List<Value> row) throws SQLException, IOException {
         return peer.history(shared, shared.keyOf(row)).stream()
                         .anyMatch(past -> past.change().after() == null)
                 && !key.equals(newKeyOf(shared, row));

@@ -99,6 +99,7 @@ final class PeerCopy {
         }
         List<Changes> lookalikes =
                 lookalikes(writer.unshared(), lanes.heldCommits().all());
+        writer.unshared().pastMoves().stopAt(keys -> copy.findIn(name -> copyOf(installation.table(name)), keys));
         writer.unshared().pastMoves().recallForgottenMoves(new Outbox(session, installation));
         // After the first copy the parts share one transaction, since any of the peer's may span them all.
         boolean isFirst = session.texts("SELECT round FROM crosswalk.state").contains("0");

@@ -112,7 +112,7 @@ final class UnsharedValues {
             return false;
         }
         if (pastMoves.isReachedByAForgottenMove(change.key())) {
-            return !key.equals(pastMoves.lifeOf(shared, change.before()).key());
+            return !key.equals(pastMoves.keyOf(shared, change.before()));
         }
         if (change.staysPut()) {
             return areIn(shared) && (laterRows.has(key) || isOfAnEarlierRow(change, change.before()));
