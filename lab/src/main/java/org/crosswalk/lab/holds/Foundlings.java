@@ -43,7 +43,7 @@ record Foundlings(Reading reading) {
                     : others.stream()
                             .filter(other -> births(other).anyMatch(noted::has))
                             .findFirst()
-                            .or(() -> whenWritten)
+                            .or(() -> whenWritten.filter(_ -> !hasParted(parent, insert.claim())))
                             .orElse(null);
             if (meant == null || areOne(meant, parent)) {
                 continue;
@@ -59,6 +59,15 @@ record Foundlings(Reading reading) {
             }
         }
         return false;
+    }
+
+    /** The child's author had entered the parent by then, under the name that it still has. It was one with the other until that left, and keeps its children. */
+    private static boolean hasParted(Image parent, Claim child) {
+        return parent.witnesses().stream()
+                .map(Image.Witness::claim)
+                .anyMatch(entry -> !entry.is(Claim.MOVED)
+                        && entry.root().origin() == child.root().origin()
+                        && entry.root().isAtMost(child.root()));
     }
 
     private boolean isKept(Image child, Tau taken) {
