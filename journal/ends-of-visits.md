@@ -61,6 +61,8 @@ Printing what a speaker took back, from its fourth flip on, showed three loops. 
 | Two supports of equal depth were ordered by a hash, which had the course's birth in it. That followed from the order | The route decides first |
 | The same between two cells | The same |
 
+At first the same route won for every row. `CourseOnARingTest` then read 9,630 records for five new exams, and not 432: what a new exam said of its course by the losing route came and went, and woke all the others. The row's birth is now mixed in, as it was in the old hash.
+
 With the first cure alone, no seed of 100 ended with `stopped`, but speakers still reached eight flips on the way. Counting flips is the sharper judge.
 
 ## A course that comes back is no other course

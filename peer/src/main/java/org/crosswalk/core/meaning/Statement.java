@@ -24,12 +24,17 @@ public record Statement(long source, Claim said, Claim claim, Stamps members) {
                 : one.claim.support().age().compareTo(other.claim.support().age());
         order = order != 0 ? order : one.claim.birth().compareTo(other.claim.birth());
         // The rest of a claim can follow from this very choice, round a cycle, which would then never come to rest.
-        order = order != 0
-                ? order
-                : Integer.compare(
-                        one.claim.route().hashOfTables(), other.claim.route().hashOfTables());
+        order = order != 0 ? order : Long.compare(one.lot(), other.lot());
         return order != 0 ? order : Integer.compare(one.claim.hashCode(), other.claim.hashCode());
     };
+
+    /**
+     * Decides between equal routes. It differs from row to row, so that each route speaks for some of a course's exams. What a new exam says of its
+     * course while only the losing route has come is then no news to the others.
+     */
+    private long lot() {
+        return Derivation.mix(Derivation.mix(claim.birth().hash(), claim.route().hashOfTables()), 0);
+    }
 
     static Statement of(long source, Claim claim) {
         return claim.member().isNone()
