@@ -88,10 +88,19 @@ final class Destination {
                 && home.canMove()
                 && !target.gathers
                 && Derivation.hasBeenThere(target, witness)
-                && target.identity.stream().anyMatch(this::isCorrectedKey)
+                && hasCorrectedKey()
                 && (home.birth().origin() == target.peer
                         || target.identity.stream()
                                 .anyMatch(column -> isCorrectedInTheRow(column) || isRenamedHere(column)));
+    }
+
+    private boolean hasCorrectedKey() {
+        for (int column : target.identity) {
+            if (isCorrectedKey(column)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isRenamedHere(int column) {

@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,7 +43,7 @@ public final class Tables {
     /** See {@link TakenKeys#lessTakenName}. */
     private final boolean isForMappings;
 
-    private final Map<Search, List<Image>> found = new HashMap<>();
+    private Map<Search, List<Image>> found = Map.of();
 
     public Tables(Plan plan, World world) {
         this(plan, world, false);
@@ -136,7 +137,9 @@ public final class Tables {
         List<Image.Piece> named = rel.naming != null && spellings.size() > 1 ? ghosts(rel, key) : List.of();
         succession.addEarlierParts(parts, rel.naming != null ? named : ghosts);
         assert Sameness.inheritsNothingDeleted(parts) : "a deleted row's edits pass to another";
-        succession.addWhatHiddenRowsHear(parts, hiddenNamesakes(rel, named, parts, stating));
+        if (!named.isEmpty()) {
+            succession.addWhatHiddenRowsHear(parts, hiddenNamesakes(rel, named, parts, stating));
+        }
         return merged(rel, parts, stating);
     }
 
@@ -169,7 +172,7 @@ public final class Tables {
         Value meant = binding.resolve(key.getFirst());
         for (List<Value> spelling : rel.naming == null
                 ? spellings(rel, rel.key, key)
-                : binding.everBoundTo(meant).stream().map(List::of).toList()) {
+                : Lists.transform(binding.everBoundTo(meant), List::of)) {
             for (Life life : world.state(rel, spelling).lives(rel)) {
                 if (!life.isLive()
                         && (rel.naming == null
@@ -263,6 +266,7 @@ public final class Tables {
                 world.beginQuestion(values.getFirst());
             }
             rows = isParent ? world.endQuestion(search(access, values)) : search(access, values);
+            found = found.isEmpty() ? new HashMap<>(8) : found;
             found.put(question, rows);
         }
         return rows;
