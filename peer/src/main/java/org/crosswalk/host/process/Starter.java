@@ -30,7 +30,6 @@ import org.crosswalk.model.network.Network;
 public final class Starter {
     private static final String LOCK = ".up-lock";
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final Duration START_LIMIT = Duration.ofMinutes(2);
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(100);
 
@@ -150,14 +149,16 @@ public final class Starter {
 
     private static boolean await(Background peer, Condition condition, BooleanSupplier alive)
             throws IOException, InterruptedException {
-        long deadlineNs = System.nanoTime() + START_LIMIT.toNanos();
+        long beganNs = System.nanoTime();
+        Patience patience = new Patience(peer::processorTime);
         while (alive.getAsBoolean()) {
             if (condition.holds()) {
                 return true;
             }
-            if (System.nanoTime() - deadlineNs > 0) {
+            Duration waited = Duration.ofNanos(System.nanoTime() - beganNs);
+            if (patience.endsAfter(waited)) {
                 throw new IOException(
-                        "it runs, but has not answered in " + START_LIMIT.toSeconds() + " s (see " + peer.log() + ")");
+                        "it runs, but has not answered in " + waited.toSeconds() + " s (see " + peer.log() + ")");
             }
             Thread.sleep(POLL);
         }
