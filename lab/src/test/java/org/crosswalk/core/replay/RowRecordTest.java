@@ -43,7 +43,7 @@ class RowRecordTest {
         }
     }
 
-    private static Row newRow() {
+    static Row newRow() {
         return new Row(new Key(new byte[1]), EXAM, List.of());
     }
 }
