@@ -134,8 +134,7 @@ class DisksTest {
         Files.writeString(largest(".log"), "half of a record", StandardOpenOption.APPEND);
         site.up();
         // The log is compressed, and keeps only a name like no other as it is.
-        String students =
-                new String(insertStudents(10, 10), ISO_8859_1).replace("student 15", "Xanthippe Wojcik-Quevedo");
+        String students = new String(insertStudents(10, 10), ISO_8859_1).replace("student 15", "Xanthe Wojcik-Quay");
         site.client("north").commit(students.getBytes(ISO_8859_1));
         site.settle();
         assertThat(site.students("north")).isEqualTo(20);
