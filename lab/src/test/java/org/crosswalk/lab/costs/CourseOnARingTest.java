@@ -33,7 +33,7 @@ class CourseOnARingTest {
 
     /** A campus with an i has ids for its courses. The first is home. */
     @ParameterizedTest
-    @ValueSource(strings = {"cccccc", "ciicc", "ccciii", "cicici", "ciciii", "ciiiii"})
+    @ValueSource(strings = {"cccccc", "ciicc", "ccciii", "cicici", "ciciii", "ciiiii", "ciiiiiii"})
     void aNewExamReadsNoOtherExam(String ring) {
         assertThat(readsForNewExams(ring, 300)).isLessThan(2 * readsForNewExams(ring, 20));
     }

@@ -121,7 +121,7 @@ final class Seniority {
                 alike.add(other.claim());
             }
         }
-        for (int table : alike.isEmpty() ? new int[0] : rel.targets) {
+        for (int table : alike.isEmpty() || onlyEchoesName(statement.claim()) ? new int[0] : rel.targets) {
             int place = Route.place(table, -1);
             if (alike.getFirst().route().visited(place, false)
                     && !statement.claim().route().visited(place, false)
@@ -176,11 +176,25 @@ final class Seniority {
 
     /** A support must bring a name even if that is an echo, and then marks it as replaced. */
     private boolean isEchoOfName(Cell mine, Cell theirs, int column) {
-        return rel.isName(column)
-                && mine.kind() == Cell.Kind.ENTERED
-                && theirs.kind() == Cell.Kind.REPLACED
-                && theirs.route().isCopy
-                && mine.age().equals(theirs.age());
+        return isEchoOfName(theirs, column) && mine.kind() == Cell.Kind.ENTERED && mine.age().equals(theirs.age());
+    }
+
+    private boolean isEchoOfName(Cell cell, int column) {
+        return rel.isName(column) && cell.kind() == Cell.Kind.REPLACED && cell.route().isCopy;
+    }
+
+    /** Such a support has nothing for the tables that a better one has come through, which have the row already. */
+    private boolean onlyEchoesName(Claim support) {
+        boolean hasName = false;
+        for (int c = 0; c < support.cells().length; c++) {
+            if (support.cell(c) instanceof Cell cell) {
+                if (!isEchoOfName(cell, c)) {
+                    return false;
+                }
+                hasName = true;
+            }
+        }
+        return hasName;
     }
 
     /** One peer has entered both. Either it has updated the other value since, or it has only inserted this one once more. */
