@@ -176,7 +176,9 @@ final class Seniority {
 
     /** A support must bring a name even if that is an echo, and then marks it as replaced. */
     private boolean isEchoOfName(Cell mine, Cell theirs, int column) {
-        return isEchoOfName(theirs, column) && mine.kind() == Cell.Kind.ENTERED && mine.age().equals(theirs.age());
+        return isEchoOfName(theirs, column)
+                && mine.kind() == Cell.Kind.ENTERED
+                && mine.age().equals(theirs.age());
     }
 
     private boolean isEchoOfName(Cell cell, int column) {
