@@ -71,6 +71,7 @@ An own exam for a student whose new number is held follows her for mappings, and
 | An own exam that had been renumbered and renumbered back vanished when it next followed | `IDENTITIES` 2106 | Its corrected key was made from its first insert, which had ended. Ended ones are left out |
 | An exam that was entered while a swap waited or was held erased another | `IDENTITIES` 2738, and 6 of the first 900 scenarios | An insert replaces a held own row under its key. One that readers have under another key is not held |
 | An own exam could not be regraded while its student's second number waited | `term` 2050 | The edit is also written where readers have it. At first that copy came back with a later number, and so it now counts for that stay only |
+| A host with ids swapped two campuses' students on a triangle, and one's exam went to the other | `IDENTITIES` 5398 and 5892 | A code was left to find its row by itself, while the other's copy on the longer route still had it. The exam now gets its parent's id meanwhile |
 | A laptop's late number was taken for the end of her enrolment, which was then kept. The host had her twice in the past, and lost her id | `term` 2050 | A guard that has only followed its parents is not kept |
 
 Two of these cures made faults of their own, which other judges found within the hour. The name from before an undo also showed for a code that had only come round a ring (`TWINS`). And a ghost with a late number addressed its other corrections by that number, which lost them on a ring. Such a number is now listed.
@@ -78,14 +79,14 @@ Two of these cures made faults of their own, which other judges found within the
 | judge | 7673e4d9 | now |
 |---|---|---|
 | `LEDGER --without SHARED,FLAT --with OTHERS_NAMES --seed 30000 --seeds 400` | 34 | 7, of which 4 only during an outage |
-| `IDENTITIES` | 1 of the first 400 | 2 of 2,000 fresh seeds, from 5000 on |
+| `IDENTITIES` | 1 of the first 400 | 1 of 2,000 fresh seeds, from 7000 on |
 | `term --seed 2000 --seeds 60 --rate 10` | 14 | 6 |
 
 The last column includes other work of the same day, and a seed of `term` tells another story with each change.
 
 ## What is left
 
-- On a triangle, a host with ids that swaps two campuses' students can give one's exam to the other (`IDENTITIES` 5398, and perhaps 5892). For a hop a return spells the exam's parent by a corrected name and without its birth, and the two keep chasing each other. 7673e4d9 has that too.
+- A swap can lose an exam beyond a relay whose exams have ids (`IDENTITIES` 8656). Its copy follows a round late there, so the two exams are one for a hop. That came with 4058c19a.
 - A host that fills an id offline, after the visit has ended and before it hears of a new number and a second visit, finds that id listed as an orphan (`term` 2043). A row takes the id of its last visit only if that was filled by then, since any other id may be named by edits in earlier logs.
 - If the corrected number is taken, a regrade that its author typed under that number meanwhile is listed as an orphan. The exam has never had that key, and nothing has moved it.
 - A home with ids that changes a student's id takes her number along as its own. If it has not heard that the number was undone, that stays (`LEDGER` 20304).

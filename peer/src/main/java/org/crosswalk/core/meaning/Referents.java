@@ -159,9 +159,12 @@ final class Referents {
 
     private boolean isNamed(Cell written, Image parent, int column) {
         Rel parents = parent.rel();
-        // A code finds its row by itself, if only a round later.
+        // A code finds its row by itself, if only a round later. Not while another's copy on a longer route has it.
         if (parents.naming != null && written.value().equals(speaker.plan.codeOf(parents, parent.at(parents.naming)))) {
-            return true;
+            State coded = tables.world.state(parents, List.of(written.value()));
+            return !(coded.live(parents) instanceof Life holder
+                    && coded.isLosing(holder.birth)
+                    && !holder.births.any(written.parent()::has));
         }
         Value meant = tables.binding.resolve(written.value());
         return parent.rel().table.columns().get(column).type().fitOrKeep(meant).equals(parent.values()[column]);
