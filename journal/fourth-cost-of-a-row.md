@@ -17,6 +17,8 @@
 | other changes of that day | 10.40 | 3.13 | 1.53 | 1,387 | 58,064 |
 | a child that only follows its parents is stepped for that alone | 9.80 | 3.11 | 1.50 | 1,363 | 55,836 |
 
+With `--seconds 20 --rate 1500` and the usual 150,000 rows, 4a5ff4bb makes 10.31 puts, 3.77 gets and 1.56 scans where 7673e4d9 makes 11.65, 3.46 and 2.39. It allocates 63,400 bytes against 92,217, and stores 543 bytes for a loaded row against 571.
+
 The first two lines of changes were counted together, and split by the kind of operation. Side by side on a busy machine, once:
 
 | | µs for a loaded row | for a row of the run | allocated |
