@@ -19,7 +19,8 @@ and when north's left, two rows had one birth at every peer. Each later rule tha
 - At most four entries of a row go along one mapping, or a course that 300 campuses have entered would be quadratic. A fifth still parts when its own campus renames it, since the others stay. What is lost beyond four is that a third peer's new number may miss it.
 - `Parting` gives a row the next birth when its first entry leaves, and splits off the entries that a correction is for. A correction names the first entry that its author saw, and its `saw` says how late the last one was. One of an earlier log says nothing, and is for all.
 - An own new number ends only the own entry, takes only own values along, and does not cascade to other peers' children. A campus's own reference notes only its own entry.
-- A return leaves out what another entrant has typed, which goes with that one's support. Otherwise a parted row with an id kept the other's name for as long as that campus was away.
+- Each entry carries its own values and third peers' corrections, and none of another entrant's (`Derivation.lessOtherEntries`). When each carried the merged winners, a campus that was away when the other entry left had no name for the one that stayed.
+- A correction goes home to each entry, and is withdrawn from one that leaves (`Parting.hasTakenAway`). A host with ids logs a new name once for each entry, since their campuses follow one by one.
 
 | wrong first form | what happened |
 |---|---|
@@ -28,7 +29,9 @@ and when north's left, two rows had one birth at every peer. Each later rule tha
 | A gathered row that a relay passes on counted as an entry | It has a `latest` as soon as it has a value. Only its support's NULL tells it from an entry |
 | A moved row always took its code's id along | Where a campus had its own row under that name, third peers' exams went with the one that left |
 | Deleting an own row with an id also hid the other's entry | `3-a-delete-that-frees-its-children-leaves-no-placeholder` expects a placeholder back. Only a cascade does it now |
-| A correction was withdrawn from an entry with an id that left | On a diamond it came round and kept itself, and promise 4 keeps a correction at its origin anyway. It shows under both numbers there, and the judge allows that |
+| A correction was left with an entry with an id that parted, since withdrawing it seemed to fail on a diamond | The cause was elsewhere: the other entry's return went to the home with the strongest value, and not to its own |
+| Each entry spoke with the merged row's name | In a swap two exams are one for a round, and each sent the other's student home. One was lost |
+| A child of both entries followed the one that had parted when the other was deleted | Tried and taken back. If Bo was entered under Ada's number, her exam would go to him |
 
 ## A name on each exam
 
@@ -48,3 +51,14 @@ A walk over the mappings at the time of the edit was not built, since it would d
 For a student who is only gathered and has her number as her primary key, a cure was tried: her exams followed as corrections, and were not entered anew. It was two lines, and right between two peers.
 But it made her name a correction on each exam, its undo was refused once the office's edits followed her, and through a relay with a table of students it never came to rest and lost that relay's note. So that edit is refused where anything leads back.
 With an id and a `UNIQUE` number it was a correction already, and now also gets home by way of a relay.
+
+## What is left
+
+The 400 seeds from 20000 fail 4 now, with the other changes to new numbers of the same day. Of 250 fresh seeds that all have two entries, 15 failed before the last of these fixes, which mended 7 of their shrunk histories.
+
+- On a triangle with ids, a third peer's correction can stay with the entry that leaves too, since it comes round.
+- A laptop has its campus's entry and another's under two ids, so its own note shows under both numbers once they part. If it renumbers its own entry offline, the other's is missing there until it is back.
+- A campus with ids that renumbers a visitor for itself, and gets her exams from a third campus by a mapping that names her, has a nameless second student under the old number (`LEDGER --with EXAMS_HOME`).
+- A campus without a table of students enters an exam, and a campus that does not get it back by itself renumbers her. The exam keeps her under the old number too.
+- `simulate --only 780016` disagrees with the oracle of holds. The exam shows under the course that its author chose, but notes the birth of an entry that has left, which a gathered row has kept.
+- A laptop of format 11 that renumbers a visitor logs a delete and an insert. Its campus's regrade of her exam is then listed as orphaned. One of format 14 keeps the regrade. Both were tried by hand, on real peers.

@@ -227,7 +227,7 @@ class RowsThatHaveLeftTest {
         assertThat(net.submitWith("write exam(grade) where id = '3'", "set exam 3 grade NULL"))
                 .isInstanceOf(Outcome.Committed.class);
 
-        assertThat(net.rows("north", "exam")).endsWith("3 ada L1 -, 4 ada L1 B");
+        assertThat(net.rows("north", "exam")).endsWith("3 ada L1 -, 4 ada L1 C");
     }
 
     @Test

@@ -161,14 +161,15 @@ record Derivation(
                         && witness.claim().cell(column) == null)) {
             return false;
         }
-        List<Tau> bringers = life.statements.stream()
-                .filter(support -> support.claim().cell(column) instanceof Cell said
-                        && said.age().equals(name.age()))
-                .map(life::birthOf)
+        List<Tau> bringers = row(target.anchor).witnesses().stream()
+                .filter(other -> other.claim().cell(column) instanceof Cell said
+                        && said.age().equals(name.age())
+                        && (other.part().equals(witness.part()) || said.namesItsParent()))
+                .map(other -> other.part().life().birthOf(other.statement()))
                 .toList();
         return !bringers.isEmpty()
                 && !bringers.contains(life.birthOf(witness.statement()))
-                && !(witness.claim().is(Claim.MOVED) && life.since.equals(name.age()));
+                && (name.namesItsParent() || !(witness.claim().is(Claim.MOVED) && life.since.equals(name.age())));
     }
 
     /** A name that several peers have entered needs none of them in particular. */
