@@ -68,3 +68,28 @@ With the first cure alone, no seed of 100 ended with `stopped`, but speakers sti
 ## A course that comes back is no other course
 
 Three sweeps ended with an exam held for good at a laptop, since its course "would be another row". A campus that has a course only from exams can get it back under another campus's birth. The rule that held the exam is meant for a child that was deleted, and now asks that.
+
+## The judges
+
+Each line is one sweep. The later ones include other work on the core.
+
+| `term` without `RENUMBER` | build | failed |
+|---|---|---|
+| `--rate 10`, 64 seeds from 2000 | 7673e4d9 | 3: two `stopped`, one hold at rest |
+| `--rate 20 --seconds 30`, 100 from 200 | 7673e4d9 | 10: nine `stopped`, one grade going back |
+| `--rate 10`, 600 from 10000 and 11000 | about 85f394fe | 4, none `stopped`. All four causes are cured above |
+| `--rate 10`, 400 from 13000 | shortly before 00e6b67a | 3, none `stopped` and none wrong at rest |
+
+With `RENUMBER`, 11 of 250 seeds from 14000 failed at 83cb41bc, and none at rest. `CorrectionsUnderFaultsTest` draws the two histories of unknown cause: a laptop's correction during a recovery, and two rows while two campuses are down.
+In 400 seeds from 5000 no transaction showed in part, and none was passed unlisted. In seeds 5043 and 5101 a mark went back for a while, which is not traced.
+
+## Open
+
+| what shows | cause |
+|---|---|
+| A transaction that shows is held for a moment (12279, 13388) | A late part rests on a transaction that is itself held, until a hidden wave brings or ends some row. Only a direct parent is waited for |
+| A struck exam is back for a moment (12318) | A relay that works off a backlog starts it in one wave, and takes that back in another |
+| A correction of a struck exam shows in its resit while a campus is away (13232) | Probably the two are one row at a relay, which does not know what the author saw |
+| A laptop that loses its disk while a link is cut lacks an exam for a while (13249) | Not traced |
+
+A stuck exam with other credits, a disk that is lost just after a cut, and a large outage that a stranger does not list are [as they were](hidden-context.md#open). We found no cure beyond those that were rejected there.
