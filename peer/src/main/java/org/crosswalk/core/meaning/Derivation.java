@@ -111,7 +111,7 @@ record Derivation(
 
     /**
      * A cell's values without those that other peers have given to their own entries of the row. Those go with their entries, so each has its own when
-     * they part. Null if the row has no such entries, or too many for each to speak.
+     * they part. Null if the row has no such entries, or too many for each to speak. A limited laptop gets no value that has lost.
      */
     @Nullable
     List<Cell> lessOtherEntries(Spot spot, List<Cell> values) {
@@ -120,6 +120,7 @@ record Derivation(
                 || spot.atom() != target.anchor
                 || !target.canMove
                 || target.isCounted
+                || speaker.plan.unmetRights.isLimited(target.peer)
                 || ghost != null
                 || !witness.statement().isEntry()) {
             return null;
