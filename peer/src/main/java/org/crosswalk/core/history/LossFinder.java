@@ -18,6 +18,7 @@ import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.RelatedRows;
 import org.crosswalk.core.admission.holds.StepObserver;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
@@ -77,8 +78,9 @@ public final class LossFinder implements StepObserver {
         for (int i = 0; i < item.events.size() && !takesBack; i++) {
             Event event = item.events.get(i);
             if (isUncovered.test(event.born)) {
-                // What comes back of an edit can end its row.
-                takesBack = event.kind == State.END && event.tau.isOfSameTxn(lastValue);
+                // What comes back of an edit can end its row, or move it to its parent's new name.
+                takesBack =
+                        (event.kind == State.END || event.body.is(Claim.FOLLOWS)) && event.tau.isOfSameTxn(lastValue);
                 serial = serial == 0 ? event.born : serial;
                 from = Tau.min(from, event.tau);
             } else if (visibility.shows(event)) {

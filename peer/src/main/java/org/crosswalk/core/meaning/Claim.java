@@ -63,7 +63,7 @@ public record Claim(
     /** In a patch: it is a {@link KeptCorrection}. */
     public static final int KEPT = 1024;
     /** In a patch: it has the present names of its row's parents. See {@link Referents}. */
-    static final int FOLLOWS = 8192;
+    public static final int FOLLOWS = 8192;
 
     /** In a binding: it has only looked up a name that was claimed for the first time. It is never held, since whoever claims that name next would find the same. */
     static final int LOOKED_UP = 4096;
