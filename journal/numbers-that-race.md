@@ -96,3 +96,4 @@ The last column includes other work of the same day, and a seed of `term` tells 
 - Seed 1 of `nested_ids` spent a quarter of its iterations in `Succession`, which asked the index of births again for each former key. Asking once took the run, with its judges, from 219 to 186 million. That is still far above the 50 million of ddbad5c7.
 - With the day's other changes, that seed is over its limit. It takes 348 million and sends over 2 MB, so something flips. It is `TakenKeys.lessTakenName` on rows that are not the peer's own: for own rows alone the seed passes with 163 million, but a host with ids then merges the two students again.
   These did not help: leaving out names that are references, corrections that a source gives, rows of several births, and rivals that are corrected, are moved or have their name by the same edit.
+- In the end it was [limited to own rows](taken-out-again.md), since traffic that does not end is worse.

@@ -45,6 +45,43 @@ Why the last were last:
   A peer's finish hides that: the catalogue's edit reaches every peer each second, so all finish together.
 - **The first run after a load** also waited for the disk, at every peer alike. Half the rate wrote as many bytes as the whole, so the bytes follow the turns, and not the rows.
 
+## After: 67e8932b
+
+It has [the cure for those three campuses](the-last-campus.md), optimises the largest peers first, and has [cheaper rows and a compressed log](fourth-cost-of-a-row.md). Those were measured together here; their own pages have what is known of each alone.
+All four runs are of 5,000 edits a second for 120 s. The fourth followed the third with no start between. After it none of 57,794,762 rows differed.
+
+| | start | load | first after the load | second | third | fourth |
+|---|---|---|---|---|---|---|
+| took; limit | 76 s; 3.4 s | 771 s; 150 s | 139 s; 120 s. **Void** | 122 s | 122 s | 122 s |
+| half of the peers had finished | 74.3 s | 78 s | 138.6 s | 122.1 s | 122.0 s | 121.8 s |
+| nine in ten | 75.5 s | 235 s | 138.6 s | 122.2 s | 122.2 s | 121.9 s |
+| the last | 75.8 s | 767 s | 138.7 s | 122.3 s | 122.3 s | 122.1 s |
+| an edit, from when due: typical; slowest 1%; slowest | | | 8.7; 75; 84 s | 1.1; 3.8; 6.4 s | 1.5; 4.9; 8.1 s | 1.6; 3.1; 4.8 s |
+| cores in user code; kernel; idle or waiting for the disk | 25.0; 1.4; 5.2 | 29.6; 2.2; 0.1 | 23.2; 2.8; 5.5 | 24.2; 3.2; 4.0 | 24.4; 3.3; 3.7 | 24.0; 3.6; 3.7 |
+| MB/s written | 50 | 176 | 543 | 332 | 303 | 325 |
+| engines: computing | | 7.3% | 5.4% | 6.7% | 6.8% | 6.7% |
+| in the kernel | | 0.3% | 0.5% | 0.6% | 0.7% | 0.7% |
+| on disk | | 0.1% | **48.0%** | 3.2% | 11.4% | 15.8% |
+| waiting for a core | | 38.3% | 11.6% | 11.6% | 13.1% | 12.7% |
+| waiting for the collector or a lock | | 8.2% | 0.7% | 0.3% | 0.4% | 0.4% |
+| waiting for a neighbour, a client or the tick | | 45.9% | 33.9% | 77.6% | 67.7% | 63.8% |
+| c000: computing; on disk; idle | | 58; 3; 15% | 37; 46; 1% | 54; 12; 14% | 49; 27; 8% | 47; 36; 2% |
+| seconds of a core: engines; compilers; collector | | 12,591; 2,982; 1,615 | 2,422; 430; 145 | 2,653; 189; 64 | 2,701; 211; 71 | 2,673; 186; 70 |
+| µs a derived row | | 529 | 1,670 | 1,513 | 1,529 | 1,509 |
+
+**What it cost elsewhere:** the start took 9 s longer, the load 62 s longer, and the peers had 85 GiB after the load where they had 80. Each is one run, on another machine of the same kind.
+
+Why the last are last now: the two largest campuses have the most work, and their one thread also waits for each of its syncs. The slowest edits of the second and third runs came with long turns in the first four seconds, which mostly queued for a core.
+
+## What stands in the way
+
+The peak takes 28 cores against a limit of 1.5, and a typical edit 1.1 to 1.6 s against 8 to 140 ms. So we are far from twice the limit.
+
+1. **A row costs 16 times the prototype's**, and three times what it costs in the load, where turns are large. So most of it is the cost of turns, in code of the first compiler. Cheaper rows did not show in a real crowd. Next: fewer turns for each delivery, and optimised code for all.
+2. **The disk is nearly a limit too.** The engines' share on disk grew from 3 to 16% over three runs at equal bytes, so a run of ten minutes may well be void. It has not been tried on this build. Next: sync a batch while the next turn runs, which would free up to a third of c000's thread.
+3. **The first run after a load** writes 210 MB/s more, and its compactions take three times the processor time. That it is those which the syncs queue behind is still a guess. Next: compact at rest, or limit their rate.
+4. **A campus has one thread.** That is two thirds of the load's time, and the limit on [twelve machines](the-last-campus.md), at between 7,500 and 10,000 edits a second.
+
 ## 7673e4d9 against ddbad5c7, with few rows
 
 Alternating on the same kind of machine: 300 peers, one million rows, seed 41027, 5,000 edits a second for 30 s straight after a start. The rows were not checked. The host kept cores from the first pair, and both of those runs are void.

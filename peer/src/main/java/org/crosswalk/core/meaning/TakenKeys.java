@@ -118,11 +118,11 @@ public final class TakenKeys {
         return theirs.isBefore(CorrectedKey.movedAt(rel, mover));
     }
 
-    /** For mappings: a row with an id, without a corrected name that another row has. The corrector itself may merge it with one that it sees. */
+    /** For mappings: an own row with an id, without a corrected name that another row has. The corrector itself may merge it with one that it sees. */
     static Image lessTakenName(Tables tables, Image row) {
         Rel rel = row.rel();
         Tau corrected = correctedAt(row);
-        if (corrected.isNone() || !row.life().isLive()) {
+        if (corrected.isNone() || !row.life().isLive() || row.own() == null) {
             return row;
         }
         Tables asEntered = new Tables(tables.plan, tables.world, true);
