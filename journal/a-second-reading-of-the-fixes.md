@@ -7,18 +7,18 @@ The machine was overloaded throughout, so no time here says anything.
 
 No author of a fix had used these seeds. Each cell is the number that fail.
 
-| command | 7673e4d9 | 85f394fe | cad73c92 | ee52a392 |
-|---|---|---|---|---|
-| `one-database --judge LEDGER --seed 710000 --seeds 400` | 77 | 77 | 15 | 10 |
-| `one-database --judge IDENTITIES --seed 720000 --seeds 300` | 0 | 0 | 0 | 0 |
-| `one-database --seed 730000 --seeds 300` | 1 | 1 | 0 | 0 |
-| `rights --seed 740000 --seeds 200` | 1 | 0 | 0 | 14 |
-| `regrades --seed 750000 --seeds 500` | 0 | 0 | 0 | 0 |
-| `term --rate 10 --seed 760000 --seeds 40` | 11 | 7 | 3 | 2 |
-| `properties --seed 770000 --seeds 30 lab/networks`, 510 in all | 2 | 3 | 4 | not run |
-| `simulate --seed 780000 --seeds 300`, wrong and slow | 1, 2 | 2, 1 | 2, 1 | not run |
+| command | 7673e4d9 | 85f394fe | cad73c92 | ee52a392 | 36ea920e |
+|---|---|---|---|---|---|
+| `one-database --judge LEDGER --seed 710000 --seeds 400` | 77 | 77 | 15 | 10 | 10 |
+| `one-database --judge IDENTITIES --seed 720000 --seeds 300` | 0 | 0 | 0 | 0 | 0 |
+| `one-database --seed 730000 --seeds 300` | 1 | 1 | 0 | 0 | 0 |
+| `rights --seed 740000 --seeds 200` | 1 | 0 | 0 | 14 | 0 |
+| `regrades --seed 750000 --seeds 500` | 0 | 0 | 0 | 0 | 0 |
+| `term --rate 10 --seed 760000 --seeds 40` | 11 | 7 | 3 | 2 | 2 |
+| `properties --seed 770000 --seeds 30 lab/networks`, 510 in all | 2 | 3 | 4 | not run | 3 |
+| `simulate --seed 780000 --seeds 300`, wrong and slow | 1, 2 | 2, 1 | 2, 1 | not run | 1, 1 |
 
-`LEDGER` changed together with the engine, so its count alone proves little. The judge of 7673e4d9, run on the peer of cad73c92, fails 19 seeds, all of them among the 77.
+`LEDGER` changed together with the engine, so its count alone proves little. The judge of 7673e4d9, run on the peer of cad73c92, fails 19 seeds, and on that of 36ea920e 13, all of them among the 77.
 
 `term` and `properties` draw from what the peers show, so a new seed in their lists need not be a regression. Two of the newly failing stories of `properties`, played as scenarios, end alike at 7673e4d9. In the third, the new result is the one that promise 4 asks for, and the judge lags.
 
@@ -34,7 +34,7 @@ The last was a fix for new numbers, and only the judge of rights saw it. So run 
 
 There were 20 stories on three campuses with two laptops, 37 on seven peers with one-way, flat and bare tables of exams, and one on `examples/consortium`. All used the HTTP API and the command line.
 
-| what you do | at 7673e4d9 | at cad73c92 |
+| what you do | at 7673e4d9 | at cad73c92 and 36ea920e |
 |---|---|---|
 | Offline, give a visitor a number that her home then gives to a newcomer, and undo that | The host showed her with his grade for good, and a third campus with his name | Right |
 | Fill a visitor's id, end the visit, renumber her at home, and enrol her again | The id was lost | Right |
@@ -54,6 +54,13 @@ Each line is one run, and none was repeated. The commands are those of the earli
 | 9e269559 | `faults`, seed 7101 | 875 | All 13 checkers passed |
 | 9e269559 | a term, seed 7101 | 504 | No breach |
 | 9e269559 | `week --renumber`, seed 7101 | 12,721 | No finding in 4,929 steps, and no difference in 60,763 rows |
+| 36ea920e | `faults`, seed 7202 | 1,024 | All 13 checkers passed |
+| 36ea920e | a term, seed 7202 | 538 | No breach |
+| 36ea920e | `week --renumber`, seed 7202 | 11,253 | No finding in 4,742 steps, and no difference in 52,143 rows |
+
+Both weeks time some edits as "never" shown, the second over one in a hundred. In each, one peer's stream could not be resumed, and the audit counts no delivery as missing or late.
+
+Folders and backups that ddbad5c7 and 7673e4d9 had made on four real peers opened whole at 36ea920e. They had a hold, filled ids, new numbers and a laptop's unsent sheet, and old transactions could still be undone.
 
 The record still has no attached PostgreSQL, no limited laptop and no change of definition.
 
