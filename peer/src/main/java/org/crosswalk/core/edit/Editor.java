@@ -193,6 +193,11 @@ public final class Editor implements VisibleRows {
         if (refusalOf(shownEffects) instanceof Outcome.Refused refusal) {
             return refusal;
         }
+        try {
+            new KeptKeys(plan).requireNone(sheet.drafts());
+        } catch (Refusal refusal) {
+            return refusal.outcome;
+        }
         Tables shown = visibility.tables();
         return sheet.drafts().stream()
                 .filter(draft -> draft.isNamed && !draft.isDeleted && !draft.isHeld && !isSeen(draft, shown))

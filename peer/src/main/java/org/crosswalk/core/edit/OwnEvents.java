@@ -73,7 +73,6 @@ final class OwnEvents {
 
     void log(EditRunner sheet) {
         List<Draft> drafts = sheet.drafts();
-        new KeptKeys(plan).requireNone(drafts);
         takeOvers.requireFreeKeys(drafts);
         Mergers mergers = new Mergers(plan, shown, drafts);
         mergers.deletedUnderAnotherKey(drafts).forEach(draft -> draft.isDeleted = true);
