@@ -54,8 +54,6 @@ With an id and a `UNIQUE` number it was a correction already, and now also gets 
 
 ## What is left
 
-The last two points of the list above, and several rows of its table, describe f2393220, which was [taken out again](taken-out-again.md). The counts here were taken with it.
-
 The 400 seeds from 20000 fail 4 now, with the other changes to new numbers of the same day. Of 250 fresh seeds that all have two entries, 15 failed before the last of these fixes, which mended 7 of their shrunk histories.
 
 - On a triangle with ids, a third peer's correction can stay with the entry that leaves too, since it comes round.

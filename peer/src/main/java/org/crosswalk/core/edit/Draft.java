@@ -149,7 +149,6 @@ final class Draft {
     /** Whether an own entry gets another name, and leaves the old one to the other peers that have entered the row. */
     boolean leavesOthers() {
         return base != null
-                && !isDeleted
                 && (rel.naming() instanceof int[] naming
                         ? !isRecognised && !base.at(naming).equals(EditRunner.pick(values, naming))
                         : isMoved()

@@ -45,7 +45,7 @@ final class Following {
                         isChosen.test(column) && rel.isParent ? part.life().lastCame() : Tau.NONE,
                         null)
                 .referringTo(row.winner(column).parent()));
-        return new Claim(part.life().birth(), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells);
+        return new Claim(row.entryIn(part), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells);
     }
 
     /** Likewise for an undo. Each reference is for the parent that the row had before. */

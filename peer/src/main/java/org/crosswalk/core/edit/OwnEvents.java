@@ -99,7 +99,7 @@ final class OwnEvents {
         } else if (!met.isEmpty() || draft.isParting()) {
             draft.typeRepeatedValues();
         }
-        if (draft.leavesOthers() && draft.isMoved() && draft.rel.naming() == null) {
+        if (draft.leavesOthers() && draft.rel.naming() == null) {
             Image.Piece own = requireNonNull(requireNonNull(draft.base).own());
             erase(draft.rel, own.key(), own.life().ownBirth(), Tau.NONE, Claim.STAYS_HERE | Claim.OWN_ROW_ALONE);
         } else if (draft.base != null && (draft.isDeleted || (draft.isMoved() && !draft.keepsItsAuthor()))) {
@@ -207,6 +207,9 @@ final class OwnEvents {
                 edit(draft.rel, base.parts().getFirst(), nulls);
             }
         }
+        if (own == null && draft.rel.naming() instanceof int[] naming && draft.hasTyped(naming)) {
+            renameOtherEntries(draft.rel, base, cells);
+        }
         if (own != null && draft.isRecognised && draft.isParting()) {
             correctOtherNames(draft, base, met);
         }
@@ -218,6 +221,21 @@ final class OwnEvents {
         return !row.parts().contains(own)
                 && !(rows.get(row.rel(), key).state().live(row.rel()) instanceof Life present
                         && present.births().has(own.life().birth()));
+    }
+
+    /** Each entry of a merged row gets the new name by itself, since their sources follow it one by one. */
+    private void renameOtherEntries(Rel rel, Image base, Cell[] cells) {
+        Cell[] name = new Cell[cells.length];
+        Arrays.setAll(name, column -> rel.isName(column) ? cells[column] : null);
+        for (Image.Piece part : base.parts()) {
+            part.life().entries().stream()
+                    .filter(birth -> part.takesEdits() && !birth.equals(birthOf(rel, part)))
+                    .forEach(birth -> add(
+                            rel,
+                            part.key(),
+                            State.EDIT,
+                            new Claim(birth, null, List.of(), part.life().since(), 0, 0, Tau.NONE, name)));
+        }
     }
 
     private static List<Image.Piece> editedParts(Image row) {
@@ -417,7 +435,9 @@ final class OwnEvents {
         boolean isOwn = base.own() != null;
         boolean isSameRow = isOwn || takeOvers.succeeds(base);
         boolean takesOnlyOwn = !rel.isName(column)
-                && (draft.leavesOthers() || (isOwn && rel.naming() != null && !draft.hasTyped(rel.naming())));
+                && (draft.leavesOthers()
+                        || (isOwn && draft.goesWithAParentThatLeaves)
+                        || (isOwn && rel.naming() != null && !draft.hasTyped(rel.naming())));
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
                 .filter(cell -> !isOwn || rel.isName(column) || !cell.hasComeHome())

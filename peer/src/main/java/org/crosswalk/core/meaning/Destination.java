@@ -241,6 +241,7 @@ final class Destination {
             Claim claim = witness.part().life().statements.get(i).claim();
             Cell said = claim.cell(spot.column());
             if (said != null
+                    && derivation.speaksFor(witness.part().life().statements.get(i))
                     && Home.in(claim.homes(), target.table) instanceof Home theirs
                     && (strongest == null
                             || derivation.row(spot.atom()).rel().trust.compareStrength(said, strongest) < 0)) {

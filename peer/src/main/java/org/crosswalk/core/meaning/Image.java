@@ -76,6 +76,12 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
         return births;
     }
 
+    /** The birth by which an edit names it in one of its parts. The oldest of a ghost may be that of an entry which has parted from it since. */
+    public Tau entryIn(Piece part) {
+        Stamps shared = life().entries().only(part.life.births::has);
+        return shared.size() == 0 || life().entries().has(part.life.birth) ? part.life.birth : shared.get(0);
+    }
+
     /** Whether nobody has entered it, and it is only made from other rows. */
     public boolean isGathered() {
         return witnesses.stream().noneMatch(witness -> witness.statement.isEntry());

@@ -121,7 +121,7 @@ public final class Life {
     }
 
     /** The births by which other peers know it. */
-    Stamps entries() {
+    public Stamps entries() {
         return statements.stream().map(support -> Stamps.of(birthOf(support))).reduce(Stamps.NONE, Stamps::with);
     }
 

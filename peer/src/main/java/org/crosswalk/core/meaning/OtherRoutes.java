@@ -37,22 +37,26 @@ final class OtherRoutes {
         World world = speaker.tables.world;
         State item = world.sibling(rel, speaker.key);
         for (Life copy : mayBeIn(rel, item) ? Lives.asWritten(item, rel) : List.<Life>of()) {
-            if (!copy.statements.isEmpty()
-                    && copy.statements.stream()
-                            .allMatch(support -> Sameness.isCopyOf(support.claim(), copy.birth)
-                                    && !support.claim().is(Claim.REKEYED))) {
-                Cell[] name = correctedName(speaker, copy.birth);
-                if (Arrays.stream(name).anyMatch(Objects::nonNull)) {
-                    speaker.give(new Given(
-                            speaker.plan.self,
-                            Plan.SCOUT,
-                            speaker.key,
-                            List.of(new Value.Int(rel.index), Value.NULL),
-                            0,
-                            speaker.source(copy.birth.next().hash()),
-                            Claim.patch(copy.birth, 0, name)));
-                }
-            }
+            copy.entries().stream()
+                    .filter(birth -> copy.statements.stream()
+                            .filter(support -> copy.birthOf(support).equals(birth))
+                            .allMatch(support -> Sameness.isCopyOf(support.claim(), birth)
+                                    && !support.claim().is(Claim.REKEYED)))
+                    .forEach(birth -> rename(speaker, birth));
+        }
+    }
+
+    private static void rename(Speaker speaker, Tau birth) {
+        Cell[] name = correctedName(speaker, birth);
+        if (Arrays.stream(name).anyMatch(Objects::nonNull)) {
+            speaker.give(new Given(
+                    speaker.plan.self,
+                    Plan.SCOUT,
+                    speaker.key,
+                    List.of(new Value.Int(speaker.rel.index), Value.NULL),
+                    0,
+                    speaker.source(birth.next().hash()),
+                    Claim.patch(birth, 0, name)));
         }
     }
 

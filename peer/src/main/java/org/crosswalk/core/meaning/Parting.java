@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.crosswalk.model.value.Tau;
 
@@ -18,11 +19,25 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
         for (Life row : lives) {
             Stamps entries =
                     row.births.size() > 1 && row.isEntered() ? row.entries().only(supported::has) : Stamps.NONE;
-            Stamps renamed = entries.size() > 0 ? row.births.only(this::isRenamed) : Stamps.NONE;
+            Stamps renamed = entries.size() > 0
+                    ? row.births.only(birth -> isRenamed(birth, mark -> isFor(mark, birth)))
+                    : Stamps.NONE;
             Stamps staying = entries.only(birth -> !renamed.has(birth));
             Stamps back = row.births.only(birth -> supported.has(birth) && !renamed.has(birth));
             if (entries.size() == 0) {
-                parted.add(row);
+                // An entry that had left earlier, and comes back as the others go, is another row.
+                Stamps returning =
+                        back.only(birth -> row.isEntered() && birth.origin() != row.birth.origin() && isEntry(birth));
+                parted.add(row.only(row.births.only(birth -> !returning.has(birth)), Stamps.of(row.birth)));
+            } else if (staying.size() == 0
+                    && rel.naming != null
+                    && entries.size() < row.entries().size()
+                    && !row.entries()
+                            .any(birth -> !isRenamed(birth, mark -> mark.birth().equals(birth)))) {
+                // Some have got to the new name already. Each takes its own correction along, as a row's ghost does.
+                Stamps ahead = row.entries().only(birth -> !entries.has(birth));
+                parted.add(row.only(row.births.only(birth -> !ahead.has(birth)), entries));
+                parted.add(row.only(ahead, ahead));
             } else if (staying.size() == 0) {
                 parted.add(row.only(row.births.only(birth -> !back.has(birth) || !isEntry(birth)), entries));
             } else {
@@ -35,7 +50,47 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
         return parted;
     }
 
-    private boolean isRenamed(Tau entry) {
+    /** Whether an entry of a row of an earlier moment has since got another key, while the row has stayed. The row's corrections are no longer for it. */
+    static boolean hasTakenAway(Tables now, Rel rel, Image.Witness entry) {
+        Life was = entry.part().life();
+        Tau birth = was.birthOf(entry.statement());
+        return (hasStayed(now, rel, entry, birth) || hasANamesakeStayed(now, rel, entry))
+                && now.world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
+                        .filter(key -> !key.equals(entry.part().key()))
+                        .flatMap(key -> now.world.state(rel, key).lives(rel).stream())
+                        .anyMatch(moved ->
+                                moved.isMoved() && moved.entries().has(birth) && moved.left.isAfter(was.since));
+    }
+
+    /** What the ghost of such an entry still says is nothing to the row that has stayed. */
+    static boolean isForAnEntryThatHasLeft(Claim patch, Life row, Stamps supported) {
+        return patch.is(Claim.LATE)
+                && patch.birth().isSome()
+                && patch.birth().origin() != row.birth.origin()
+                && !supported.has(patch.birth());
+    }
+
+    private static boolean hasStayed(Tables now, Rel rel, Image.Witness entry, Tau birth) {
+        return entry.part().life().entries().size() > 1
+                && now.world.state(rel, entry.part().key()).lives(rel).stream()
+                        .anyMatch(stayed ->
+                                stayed.births.has(birth) && !stayed.entries().has(birth));
+    }
+
+    /** An own row with an id is stored apart from the other peers' entries that have its name. */
+    private static boolean hasANamesakeStayed(Tables now, Rel rel, Image.Witness entry) {
+        Life was = entry.part().life();
+        return rel.naming != null
+                && !was.isLive()
+                && now.before(was.left).row(rel, entry.part().key()) instanceof Image merged
+                && merged.isShared()
+                && now.row(rel, entry.part().key()) instanceof Image stayed
+                && stayed.own() != null
+                && stayed.witnesses().stream()
+                        .noneMatch(other -> other.statement().isOf(was.births));
+    }
+
+    private boolean isRenamed(Tau entry, Predicate<Mark> isForIt) {
         return IntStream.of(rel.naming != null ? rel.naming : rel.key)
                 .anyMatch(column -> inputs.stream()
                                 .map(Statement::claim)
@@ -46,7 +101,7 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                                         && isNewName(name))
                         || marks.stream()
                                 .anyMatch(mark ->
-                                        mark.column() == column && isNewName(mark.cell()) && isFor(mark, entry)));
+                                        mark.column() == column && isNewName(mark.cell()) && isForIt.test(mark)));
     }
 
     private static boolean isNewName(Cell name) {

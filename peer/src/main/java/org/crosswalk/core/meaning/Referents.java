@@ -48,7 +48,10 @@ final class Referents {
         List<Value> entries = List.of();
         for (Life life : item.lives(rel)) {
             boolean hasMerged = !life.isLive() && life.births.size() > 1;
+            boolean hasLostAnEntry =
+                    life.births.size() > 1 && life.isEntered() && life.births.any(birth -> !item.speaksOf(birth));
             if (item.wasRenamed
+                    || hasLostAnEntry
                     || hasMerged
                     || life.isMoved()
                     || life.statements.getFirst().isOwnUnderACorrectedKey()) {
