@@ -452,8 +452,8 @@ paths:
                 after: {type: string, description: The `next` of the last answer.}
       responses:
         "200":
-          description: The rows that would go, and the values that would leave other rows.
-          content: {application/json: {schema: {type: object, properties: {rows: {type: integer}, values: {type: integer}, next: {type: string}}}}}
+          description: The rows that would go, and the values that would leave other rows. By column, the values of held updates.
+          content: {application/json: {schema: {type: object, properties: {rows: {type: integer}, values: {type: integer}, held: {type: object}, next: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/clock:
     get:

@@ -100,8 +100,12 @@ Begin with [third-core](third-core.md).
 |---|---|
 | [named-parents](named-parents.md), [when-two-rows-are-one](when-two-rows-are-one.md), [new-keys](new-keys.md) | who a row is, through corrected numbers and codes |
 | [identity-travels](identity-travels.md) | a reference names its parent, and a new number is an update |
+| [numbers-that-race](numbers-that-race.md) | new numbers beside other numbers, undos and holds |
+| [entries-that-part](entries-that-part.md) | a student whom two campuses have entered, and numbers that cannot reach everybody |
+| [taken-out-again](taken-out-again.md) | cures that broke other things, and their commits |
 | [deletes-and-undos](deletes-and-undos.md) | what deletes, NULLs and undos reach |
 | [hidden-context](hidden-context.md) | what a wave leaves to others that are still hidden |
+| [ends-of-visits](ends-of-visits.md) | the end of a visit beside regrades, and loops that stopped the chase |
 | [when-a-mapping-begins](when-a-mapping-begins.md) | when a source takes an edition |
 | [opening-old-stores](opening-old-stores.md) | the stores of format 14 under the new meaning |
 | [removals](removals.md) | when a NULL, an undo or a delete has arrived |
@@ -112,6 +116,7 @@ Begin with [third-core](third-core.md).
 | [passed-keys](passed-keys.md) | keeping an exam with its student when her number passes on |
 | [taking-a-row-over](taking-a-row-over.md) | a new key for another peer's row |
 | [what-no-comparison-can-know](what-no-comparison-can-know.md) | what `attach` cannot tell without PostgreSQL's log |
+| [what-a-comparison-owes](what-a-comparison-owes.md) | whole transactions and rows in `attach` without the log |
 | [what-a-wait-may-be](what-a-wait-may-be.md) | which waits the promises allow |
 | [what-an-operator-cannot-be-spared](what-an-operator-cannot-be-spared.md) | accidents that no tool can notice |
 | [frozen-rows](frozen-rows.md) | keeping kept rows through later changes |
@@ -137,7 +142,10 @@ These decisions stand, though the older pages took their figures with an earlier
 | [planning-3000-peers](planning-3000-peers.md) | planning a network of 3,000 peers |
 | [compiled-definitions](compiled-definitions.md) | a peer loads only what concerns it, whatever the size of the network |
 | [full-size](full-size.md) | grading week at 50 million rows, and against earlier releases |
+| [where-the-time-goes](where-the-time-goes.md) | each phase at the full size beside its limit, and why the last peers were last |
 | [optimising-a-crowd](optimising-a-crowd.md) | optimised code for 300 JVMs, without a slow start |
+| [fourth-cost-of-a-row](fourth-cost-of-a-row.md) | fewer operations, less allocation and a compressed log |
+| [the-last-campus](the-last-campus.md) | why one small campus fell behind, and the highest load on separate machines |
 | [long-turns](long-turns.md) | where the time of a long turn goes |
 | [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
 | [store-options](store-options.md) | RocksDB's options |
@@ -174,6 +182,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [simulator](simulator.md) | the simulator and its judge |
 | [judging-by-what-the-author-saw](judging-by-what-the-author-saw.md) | judges of new numbers on both sides of an outage |
 | [promises-of-identity](promises-of-identity.md) | the promises on who a row is, and the record of them |
+| [a-second-reading-of-the-fixes](a-second-reading-of-the-fixes.md) | an independent check of the fixes, and what it found |
 | [auditing-grading-week](auditing-grading-week.md) | judging a run under faults |
 | [surrogate-week](surrogate-week.md) | the surrogate week |
 | [damaged-files](damaged-files.md) | random damage to stores and backups |

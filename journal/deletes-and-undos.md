@@ -40,8 +40,52 @@ The kept support must linger, or the delete's next route buries it too. It logs 
 
 What mappings say of a deleted copy counts in the next row under its key. We considered removing that rule, since it had caused three bugs. It stays: rows with one key are one row, so only what came *before* the new row must not count.
 
+## The rare wrong tables, one by one
+
+Each of these was traced by printing every event of a shrunk history. Most were a rule that read a ghost where it needed the row, or the other way round.
+
+| what went wrong | cause | cure | test |
+|---|---|---|---|
+| An honest laptop's regrade was `forbidden` | An exam that has followed its student is edited where it is stored. The campus looked for it under that key, found none, and judged the edit as an insert. We had suspected the ghosts' `hasSent` | Each moment of the past is read under the key that the row then showed with | `rights --seed 900032` |
+| A delete missed an exam that was given to another course | The move counted as a new entry. That was meant to save the exam from the cascade of a student whom it had left | The move is no entry, and `MovedDeletes` tests for just that cascade. Old logs keep their meaning, since the event says when the row was entered | `4-an-offline-delete-follows-an-exam-to-another-course` |
+| A cleared correction came back beyond a relay | The relay's old key kept sending it, since a later value stood for it in that ghost for good | The heir is asked too | `an-accepted-null-follows-a-new-code-beyond-a-relay` |
+| A course got a deleted namesake's title | The namesake's first key was an unedited ghost, which any row could inherit, and with it all its later keys | A row that has moved on lends nothing, edited or not | `a-course-takes-a-deleted-ones-corrected-code-on-a-ring` |
+| The undo of a move did nothing | Its edit gave the old reference with the births of the *new* parent. That was harmless until that parent had ever been renamed | It names the parent of before | `a-move-to-a-renumbered-student-is-undone` |
+| A returning copy with a filled id was held | It counted as there since its first key, across its absence | Only an unbroken stay counts | `3-a-returning-copy-with-a-filled-id-joins-an-own-student` |
+| A new id for another peer's renamed parent was refused or held | Children followed the ghost back to its old id | They stay with a row that has taken its place and name | `a-laptop-gives-a-renamed-course-a-new-id-with-an-exam` |
+| An exam vanished beside a swap | The delete of an own course ends its updates, so its rename looked undone. A hidden exam sent that home as a move to the key that it had already | Names are read as they were before the delete | `an-exam-outlasts-the-delete-of-its-renamed-course-beside-a-swap` |
+| An undone grade stayed at home while a peer was away | The undo ended the copies that were there. A third peer then *began* to return the absent one's | The row remembers the undo until its transaction ends | `an-undone-grade-is-not-returned-by-way-of-an-absent-peer` |
+| A hidden exam came back after two rival numbers | Its delete was typed again under a key at which the row had only just come, and so left no ghost to follow | It is taken along like an earlier one | `a-hidden-exam-stays-hidden-through-two-rival-numbers` |
+| A regrade counted, and was listed as an orphan | To a laptop that does not get the new key, a move is a delete | The old key answers the regrade with an empty patch (`GOES_ON`). A flag on the end would have had to be stored in every ghost | `4-an-offline-regrade-that-counts-under-a-new-key-is-no-orphan` |
+
+## An undo behind a held grade
+
+The undo changes nothing in that cell at home, so the campus that holds the later grade heard nothing of it, and showed the undo's other rows alone.
+
+| option | why not, or what came of it |
+|---|---|
+| Send every runner-up | It doubles each regrade |
+| Refuse at home | Home cannot know of holds, so it would refuse the undo of any sheet of which one grade has been corrected since |
+| Hold at the receiver, by what the undone transaction had written | It cannot tell the undo of one row from that of all, and the result would depend on the order of arrival |
+| A new kind of event, which relays pass on | On paper. Waiting, the laptops' rights and the format would each need a rule for it |
+| Mark the winner for good | On paper. Every field of a cell means something to some rule |
+| **Mark the winner for one hop** (`UndoneLosers`) | Chosen. It is sent as if it needed the undo, and then as before. Relays pass both on like any change, the existing rule holds the undo, and nothing stays |
+
+It costs two events for each such cell and hop. A value that a child takes from its parent's row is not covered, nor is a return.
+
+## A scan that ran past its prefix
+
+While `one-database --judge LEDGER --seed 20228` was shrunk, `status` met a key that begins with `w` in a scan of the prefix `v`. The source cannot do that: the end of the scan is the prefix with its last byte raised by one.
+It happened in 3 of 4 runs under JDK 25.0.3 with the parallel collector, and not in one run each without the optimising compiler or without its escape analysis. With an assignment in place of the increment in `Batch.after`, it happened in none of 3.
+So we take it for a fault of that compiler. A program of ten lines with the same shape did not show it, and no test does.
+
 ## Not cured
 
-- **An undo behind a held grade.** The undo changes nothing in that cell at home, so the campus that holds the later grade hears nothing of it. Sending every runner-up would double each regrade. A refusal at home would hit the undo of any sheet of which one grade has since been corrected. Holding the undo at the receiver cannot tell it from the undo of the other row alone. The least cure that we see is an event for each cell in which a loser goes, passed on by relays.
 - **A NULL and a delete of one row in one transaction** are only a delete, so the correction stays at home. Apart, the NULL takes it back.
 - **Deleting an own row with an id** only withdraws the id if another campus has entered her too, even where that accepts the delete.
+- **What a mapping within the peer makes of a course whose first exam is held** is missing if it gathers, or if the course is merged (`2-a-join-keeps-a-course-whose-first-exam-is-held`). The held transaction's events there are counts, changes and ends, and `LocalCopies` can show only starts. Running those mappings again on what readers see remains the only whole cure.
+- **`a-laptop-repeats-exams-of-a-recoded-course`** ends with the same values in any order, but a course's placeholder has another name. Some speaker is not woken. A first guess is `Reading.sibling`, which notes no read.
+- **A relay that has hidden a student, and gets an exam of hers,** lets the exam state her to a third peer, which gives her back. The exam then stops stating her, and so on until the chase is stopped (`properties`, on `named`). `NamedParent.speaksForItself` should not count a row that only its own children have brought.
+- **An exam that has followed its course into an own one** falls back to its stored code when the renamed entry is deleted, and the delete is held (`one-database --judge TWINS --seed 5074`).
+- **An undone regrade shows again while its author is offline,** if its echo had come with a new key of the exam and the author then renumbers the student (`one-database --judge LEDGER --seed 20011`).
+- **Two holds are missing** in `simulate --with undos,contests --only 3020,3039`. Neither is traced.

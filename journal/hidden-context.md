@@ -59,10 +59,10 @@ A seed at the usual rate takes several times as long as one with `--rate 1`, whe
 
 ## Open
 
+A correction that crosses the end of a visit, and a grade that goes back when that end is held, have [a page of their own](ends-of-visits.md).
+
 | what shows | cause | what would cure it |
 |---|---|---|
-| A host's correction crosses the end of its student's visit, and shows later than the rest of its transaction (`term`, seeds 241 and 342; 2 of 150 seeds of the new judge, which now leaves such cells out) | The end comes to a relay by several routes. In between, the exam is neither live with its guard nor a ghost, so the relay says nothing and the correction is sealed. It goes on later, in the wave of the end | A rider for it, as for an edit whose insert is stuck. But the sender need not know of the end, and home never waits for its own wave. So the relay would have to answer with a notice for a row that has hidden ends |
-| A grade goes back when a late transaction is held (`term`, seeds 284 and 407) | By the stamps the grade never came, or follows the held one. Promise 5 fixes that state, whatever came first | Promise 2 forbids it all the same, so the two promises conflict here, and that needs a decision. The grade could stay only if the sender went on saying it while the end is held |
 | A recovered peer hides a wave that it had shown (`faults --virtual 1 --offices --peers 6 --rate 2 --at-once 3 --seed 830006`, at 36fcd570) | The wave was stuck when it showed. Its note probably went to neighbours that had just been cut off | Only [staying at 503](third-first-read.md) for every older wave |
 | An exam gives its course other credits at an absent campus (`WaitingTest`) | See [the trials](bugs/stuck-exam-changes-its-course.md). A sender can vouch only for the exams that it has seen. A tag of the value would let a reader compare, but a value of so few is found by trying them, against promise 1 | Waiting at every peer that has had the course, which held 31% for nothing |
 | A peer that has had nothing of an origin does not list a large outage (`OpenWaitsTest`) | See [the options](what-a-wait-may-be.md). A sample of the notices would do only for mappings without guards | Flood each stuck subject's tag once, with its origin and head, and let a peer with an open guard ask for the page. It needs measuring among 300 peers |

@@ -4,7 +4,7 @@
 But 300 peers then answered after 242 s and not 60, and a load that came earlier brought the network down.
 
 **Outcome.** The build desugars the jar, which helps from the first second. A crowd then optimises itself on idle cores, by the profiles of a rehearsal.
-**That does nothing for a load which fills the machine from the first second**, and [no way of compiling can](#why-a-full-machine-is-not-optimised).
+**That does nothing for a load which fills the machine from the first second**, and [no way of compiling can](#why-a-full-machine-is-not-optimised). Since then [the largest peers go first](the-last-campus.md#who-gets-the-cores).
 
 ## Method
 

@@ -33,6 +33,13 @@ In the second story no laptop was ever made. North has the same bundle, the same
 
 If it comes after, the target has shown the row, and promise 2 keeps it there while the transaction is held. If it comes before, the row had ended when the mapping was added, and [must not leave its source](third-leaks-and-leaving.md). Promise 5 wants the two to end alike. They do once the hold lifts.
 
+## A delete and a resit in one transaction of format 9
+
+`UpgradePointTest` wanted the upgrade to erase the old exam's remark at its home, as the accepted delete would today.
+
+That release logged the delete as one that does not travel, since an insert followed it. In the second story the home does not accept the host's deletes yet, and lists it only later. Such a delete must erase nothing, then or ever.
+Both stories were recorded with 0487a0a, and the test shows that every record of both disks is the same but for those of the definition. That the later grant makes those equal too is argued and not recorded: format 9 keeps no time of a grant. A second reader, a model, has checked this. So the upgrade keeps what each campus showed, and erases nothing on a guess.
+
 ## A second reading
 
 A model that had written none of these proofs read them against the promises and the code, and ran their tests.

@@ -7,10 +7,13 @@ In each of these pairs, two histories leave `attach` the same input, and call fo
 | No log. (S1, Ann) has become (S1, Bob) and (S7, Ann) | Ann gets S7, and Bob is entered | S1's name is corrected, and another Ann is entered | `attach` [stops](bugs/a-number-passed-on-without-the-log-took-edits-along.md), until the change is taken back and repeated with the log | `AttachedWithoutTheLogTest` runs both |
 | Detached. (1, L101, 6) has become (1, A200, 6) | The code is corrected | A reload drops L101, and gives its id to A200 | Held, until the administrator says which | `AttachedKeysTest.afterADetachmentANewIdIsFollowedAndANewNumberHeldUntilItIsRepeated`, `AttachedAgainTest` |
 | Detached. (3, Cy) has become (3, New), and its origin has deleted it | Cy's name is corrected | Cy is deleted here too, and New is entered | A new row if most values differ; otherwise listed as orphaned | `AttachedAgainTest` |
-| No log. (S1, Ann) has become (S1, Bob) | The name is corrected | Ann is deleted, and Bob is entered | `attach` stops if he has a new id, or if the peer has an edit or a child of hers that the database lacks. Otherwise they are one row, as any two with one key are | `AttachedWithoutTheLogTest` |
+| No log. (S1, Ann) has become (S1, Bob) | The name is corrected | Ann is deleted, and Bob is entered | `attach` stops. If some text of the row has stayed, or it has none, they are one row, as any two with one key are | `AttachedWithoutTheLogTest` |
 | No log. (S1, Ann) has become (S7, Anne), and there is no id | Both are corrected | Ann is deleted, and Anne is entered | `attach` stops if the peer has an edit or a child of hers that the database lacks. Otherwise they are two rows | `AttachedWithoutTheLogTest` |
 
 A second reader agreed that the tables are the same in each pair, and named two things that this does not excuse. An edit that has not reached the peer, as on an offline laptop, stops nothing, and stays with the old name. And that most values differ is a guess, though neither of its outcomes updates a row.
+
+A third reader, also a model, found that the pairs prove only that no guess is right, and that a stop was still open. It was owed in the fourth row, where Bob got a host's id for Ann, her unshared columns and an offline laptop's edits, unless the peer happened to have something unseen for her.
+That condition is gone. The price is a needless stop whenever the only text of a row is corrected without the log. In the fifth row a delete and an insert mix nobody up, and the reader accepted the proof for it, and for a row that keeps its name and some text.
 
 An update across partitions was in this table, until [a trigger told the log](postgres-beside-other-tools.md#an-update-across-partitions).
 
@@ -29,7 +32,7 @@ Only the first two were built.
 ## The time of a commit
 
 A held commit is passed by later ones, and mostly lifts through one of them. An origin's transactions have stamps in their order, so it cannot be dated before those. Keeping them back instead would let one bad grade stop a campus. Giving only its values an earlier age is not ruled out, and was not tried.
-A comparison has no time to give: PostgreSQL keeps none with a row unless `track_commit_timestamp` is on, and none at all for a deleted one.
+A comparison has no time to give: PostgreSQL keeps none with a row unless `track_commit_timestamp` is on, and none at all for a deleted one. So what such a commit has passed [is listed](what-a-comparison-owes.md#a-commit-that-counts-as-later).
 
 ## A commit that needs parts
 

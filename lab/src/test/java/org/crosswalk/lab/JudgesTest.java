@@ -20,6 +20,8 @@ class JudgesTest {
                 "chase --seed 5000 --seeds 10 --invent --targets 2",
                 "chase path:20 clique:5 keys:100 chain:10 ontology:200",
                 "rights --seed 43807 --seeds 1",
+                "rights --seed 900032 --seeds 1",
+                "rights --seed 900217 --seeds 1",
                 "serial --seed 4000 --seeds 6 --edits 60",
                 "serial --seeds 6 --edits 50 --changes 4",
                 "serial --seeds 4 --edits 50 --changes 4 --kinds ADD,ALTER,RENAME,COLUMN,PEER,LAPTOP --as-if-always",

@@ -22,6 +22,17 @@ import org.crosswalk.model.value.Value;
 /** Finds the children that show under another parent than they were written for. It follows each number through the tables after every transaction. */
 record Foundlings(Reading reading) {
     boolean has(Image child, Table.ForeignKey reference) {
+        return has(child, reference, false);
+    }
+
+    /** A child that stays with its author's own entry, when two entries of its parent part, need not be held. It still may be. */
+    boolean hasArguableOne() {
+        return reading.shown().now().rows().stream()
+                .anyMatch(
+                        row -> row.rel().table.foreignKeys().stream().anyMatch(reference -> has(row, reference, true)));
+    }
+
+    private boolean has(Image child, Table.ForeignKey reference, boolean evenIfParted) {
         Function<Snapshot, Optional<Image>> holder = tables -> holder(tables, child, reference);
         if (!(holder.apply(reading.shown().now()).orElse(null) instanceof Image parent)) {
             return false;
@@ -43,7 +54,7 @@ record Foundlings(Reading reading) {
                     : others.stream()
                             .filter(other -> births(other).anyMatch(noted::has))
                             .findFirst()
-                            .or(() -> whenWritten)
+                            .or(() -> whenWritten.filter(_ -> evenIfParted || !hasParted(parent, insert.claim())))
                             .orElse(null);
             if (meant == null || areOne(meant, parent)) {
                 continue;
@@ -59,6 +70,15 @@ record Foundlings(Reading reading) {
             }
         }
         return false;
+    }
+
+    /** The child's author had entered the parent by then, under the name that it still has. It was one with the other until that left, and keeps its children. */
+    private static boolean hasParted(Image parent, Claim child) {
+        return parent.witnesses().stream()
+                .map(Image.Witness::claim)
+                .anyMatch(entry -> !entry.is(Claim.MOVED)
+                        && entry.root().origin() == child.root().origin()
+                        && entry.root().isAtMost(child.root()));
     }
 
     private boolean isKept(Image child, Tau taken) {

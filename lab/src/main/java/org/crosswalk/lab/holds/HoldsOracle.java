@@ -102,7 +102,7 @@ public final class HoldsOracle {
 
     private static boolean isArguable(Reading reading, List<Fault> faults) {
         return faults.stream().noneMatch(fault -> fault.kind() == Fault.Kind.NEEDS_A_HELD_ONE)
-                && new Followers(reading).hasArguableOne();
+                && (new Followers(reading).hasArguableOne() || new Foundlings(reading).hasArguableOne());
     }
 
     /** The oldest first, until none can be. Empty if the rules leave it open whether one is lifted. */

@@ -181,7 +181,7 @@ final class Reading {
 
     /** Whether the rules allow holding more. */
     boolean isInDoubt() {
-        return !faults().isEmpty() || new Followers(this).hasArguableOne();
+        return !faults().isEmpty() || new Followers(this).hasArguableOne() || new Foundlings(this).hasArguableOne();
     }
 
     boolean isHeld(Input input) {

@@ -29,5 +29,7 @@ enum Feature {
     /** Students and courses get new numbers and codes. */
     NAMES,
     /** Deletes and NULLs that the origin does not accept. */
-    HIDING
+    HIDING,
+    /** Only exams are mapped home. */
+    EXAMS_HOME
 }

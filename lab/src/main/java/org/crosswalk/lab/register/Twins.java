@@ -12,6 +12,8 @@ final class Twins {
     private final FreePlay plain;
     private final FreePlay renamed;
     private int mistakes;
+    /** The second twin may have undone a rename and not the entry before it, so the two are no longer alike. */
+    private boolean isUndoRefused;
 
     private Twins(Consortium consortium, long seed) {
         peers = consortium.shapes().keySet();
@@ -22,7 +24,7 @@ final class Twins {
     static Optional<Difference> judge(History history, long seed) {
         Twins twins = new Twins(history.consortium(), seed);
         return history.turns().stream()
-                .takeWhile(_ -> !twins.plain.hasHolds())
+                .takeWhile(_ -> !twins.plain.hasHolds() && !twins.isUndoRefused)
                 .map(twins::take)
                 .flatMap(Optional::stream)
                 .findFirst();
@@ -31,8 +33,9 @@ final class Twins {
     private Optional<Difference> take(Turn turn) {
         String peer = turn.peer();
         List<Act> acts = plain.fitting(turn, _ -> true);
+        isUndoRefused = turn.deed() == Turn.Deed.UNDO && !plain.undo(peer);
         boolean areAlike = turn.deed() == Turn.Deed.UNDO
-                ? plain.undo(peer) == renamed.undo(peer)
+                ? isUndoRefused != renamed.undo(peer)
                 : plain.commit(peer, List.of(acts))
                         ? renamed.commit(peer, byWayOfMistakes(acts))
                         : !renamed.commit(peer, List.of(acts));

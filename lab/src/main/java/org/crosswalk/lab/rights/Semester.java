@@ -156,6 +156,9 @@ final class Semester implements Observer {
         // What shows only now may replace a value.
         boolean isMixed = hadHolds || holds("north") || !refused().containsAll(refused);
         for (Sheets.Name row : isMixed ? Set.<Sheets.Name>of() : before.rows().keySet()) {
+            if (changesRanks && mayHaveAnotherNumber(row, before, after)) {
+                continue;
+            }
             for (List<String> column : Lists.partition(Sheets.columnsOf(row.table()), 1)) {
                 require(
                         before.cells(row, column).flatMap(Typist::wordsIn).noneMatch(ofLaptops::contains)
@@ -167,6 +170,12 @@ final class Semester implements Observer {
                         before.rows().get(row) + " became " + after.rows().get(row));
             }
         }
+    }
+
+    /** A corrected number competes by rank like any value, and takes the student's exams along. */
+    private static boolean mayHaveAnotherNumber(Sheets.Name row, Sheets before, Sheets after) {
+        Sheets.Name student = new Sheets.Name(Sheets.STUDENT, row.key().subList(0, 1));
+        return before.rows().containsKey(student) && !after.rows().containsKey(student);
     }
 
     private void loseDisk(String peer) {

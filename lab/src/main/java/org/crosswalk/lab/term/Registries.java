@@ -24,8 +24,8 @@ record Registries(Map<String, Keys> campuses, List<String> roads, List<String> l
     private static final String LAPTOP = "_laptop";
     private static final int LAPTOPS = 2;
 
-    static Registries draw(List<Keys> kinds, SplittableRandom random) {
-        List<String> roads = Splitter.on(' ').splitToList(SHAPES.get(random.nextInt(SHAPES.size())));
+    static Registries draw(List<String> shapes, List<Keys> kinds, SplittableRandom random) {
+        List<String> roads = Splitter.on(' ').splitToList(shapes.get(random.nextInt(shapes.size())));
         Map<String, Keys> campuses = new TreeMap<>();
         roads.stream()
                 .flatMap(road -> Splitter.fixedLength(1).splitToStream(road))

@@ -27,8 +27,18 @@ import org.crosswalk.model.api.Step;
 
 /** One seed's term. Each peer has a clerk, who sends a transaction again, under its id, until it has an answer. */
 final class Term implements Observer {
-    /** @param rate transactions a second, at all peers together */
-    record Settings(List<Keys> kinds, List<Work> work, List<Mishaps.Fault> faults, int seconds, int rate) {}
+    /**
+     * @param rate transactions a second, at all peers together
+     * @param students no more are registered, so that edits of one student cross each other
+     */
+    record Settings(
+            List<String> shapes,
+            List<Keys> kinds,
+            List<Work> work,
+            List<Mishaps.Fault> faults,
+            int seconds,
+            int rate,
+            int students) {}
 
     private static final int FAULTS_AT_ONCE = 2;
     private static final int RETRY_MS = 200;
@@ -54,7 +64,7 @@ final class Term implements Observer {
     private Term(Settings settings, long seed) throws IOException {
         this.settings = settings;
         random = new SplittableRandom(seed);
-        registries = Registries.draw(settings.kinds, random);
+        registries = Registries.draw(settings.shapes, settings.kinds, random);
         registries.peers().forEach(peer -> witnesses.put(peer, new Witness(peer, registries, roll)));
         deck = settings.work.stream()
                 .flatMap(work -> Collections.nCopies(work.weight, work).stream())
@@ -128,7 +138,7 @@ final class Term implements Observer {
                 return;
             }
             Sent sent = new Sent(host.name(), deck.get(random.nextInt(deck.size())), cluster.nowMs());
-            if (serves(host)) {
+            if (serves(host) && (sent.work != Work.REGISTER || roll.students.size() < settings.students)) {
                 clerk(host, sent).write();
             }
             if (sent.edits.isEmpty()) {

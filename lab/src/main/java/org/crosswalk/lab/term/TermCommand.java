@@ -33,6 +33,15 @@ public final class TermCommand implements Callable<Integer> {
     @Option(names = "--rate", paramLabel = "N", description = "Transactions a second, at all peers together.")
     private int rate = 6;
 
+    @Option(names = "--students", paramLabel = "N", description = "The most that are registered.")
+    private int students = Integer.MAX_VALUE;
+
+    @Option(
+            names = "--roads",
+            split = ",",
+            description = "The network is one of these, each with two letters for a road.")
+    private List<String> shapes = Registries.SHAPES;
+
     @Option(names = "--keys", split = ",", description = "Each campus has one of these.")
     private List<Keys> kinds = List.of(Keys.values());
 
@@ -53,8 +62,10 @@ public final class TermCommand implements Callable<Integer> {
         List<Work> work =
                 Stream.of(Work.values()).filter(each -> !without.contains(each)).toList();
         checkArgument(seconds > 0 && rate > 0 && rate <= 1000, "--seconds must be positive, and --rate from 1 to 1000");
+        checkArgument(
+                shapes.stream().allMatch(shape -> shape.matches("[a-z]{2}( [a-z]{2})*")), "--roads are like 'ab bc'");
         checkArgument(!work.isEmpty(), "--without leaves no work");
-        Term.Settings settings = new Term.Settings(kinds, work, faults, seconds, rate);
+        Term.Settings settings = new Term.Settings(shapes, kinds, work, faults, seconds, rate, students);
         List<Verdict> verdicts = LongStream.range(firstSeed, firstSeed + seeds)
                 .parallel()
                 .mapToObj(seed -> verdict(seed, Term.play(settings, seed)))

@@ -133,6 +133,7 @@ final class Flight {
                 lane.record(effect, Latencies.NEVER, Latencies.NEVER);
             } else if (last != EXCUSED) {
                 lane.record(effect, last - answeredNanos, last - dueNanos);
+                lane.slowestByOrigin.merge(origin, last - dueNanos, Math::max);
                 lane.lastEndNanos = Math.max(lane.lastEndNanos, last);
                 if (last - dueNanos > Lane.PROMISED.toNanos()) {
                     lane.longWaits.add(Range.closed(dueNanos, last));

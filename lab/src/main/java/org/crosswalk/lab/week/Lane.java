@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +24,9 @@ final class Lane {
 
     /** From when due until shown, of each edit that has shown later than is promised. */
     final List<Range<Long>> longWaits = new ArrayList<>();
+
+    /** The longest time from when due until shown, by the index of the edit's origin. */
+    final Map<Integer, Long> slowestByOrigin = new HashMap<>();
 
     volatile long lastEndNanos = Long.MIN_VALUE;
 

@@ -72,7 +72,9 @@ final class LiveRun {
             watcher.changedRows.reset();
             LongTurns longTurns = new LongTurns();
             int seconds;
-            try (var _ = report.progress(this::state)) {
+            Meter meter = new Meter(site, registers.consortium);
+            try (meter;
+                    var _ = report.progress(this::state)) {
                 seconds = drive(sender, troubles, audit);
                 drain(troubles, sender);
             }
@@ -95,6 +97,7 @@ final class LiveRun {
             after.reportCpuSince(before, watcher.changedRows.sum() - traffic.mix.total(), report);
             after.reportSpace(Census.of(registers), report);
             longTurns.report(site, registers.consortium, report);
+            whereTheTimeWent(meter, watcher);
             for (Trouble trouble : troubles) {
                 trouble.finish(verdict, live);
             }
@@ -200,6 +203,16 @@ final class LiveRun {
                 "deliveries",
                 "%s, and %s more steps named a transaction"
                         .formatted(Report.count(verdict.deliveries()), Report.count(verdict.unexpectedSteps())));
+    }
+
+    private void whereTheTimeWent(Meter meter, Watcher watcher) {
+        Spread slowest = new Spread();
+        live.slowestByOrigin.forEach((origin, nanos) -> slowest.note(registers.consortium.campus(origin), nanos / 1e9));
+        report.figure("each origin's slowest edit", slowest.summary());
+        Spread finishes = new Spread();
+        watcher.lastArrivals.forEach((campus, nanos) -> finishes.note(campus, meter.secondOf(nanos)));
+        report.figure("each shows its last edit after", finishes.summary());
+        meter.report(finishes, report);
     }
 
     /** Mishaps follow one another to the end, so they leave no such time. The audit judges what never shows. */

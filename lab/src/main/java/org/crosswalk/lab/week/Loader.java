@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** Enters each campus's own rows. The mappings derive all the others. */
 final class Loader {
@@ -22,8 +23,8 @@ final class Loader {
         this.editsInATransaction = editsInATransaction;
     }
 
-    /** Every grade scale is in place before the first letter can arrive. */
-    void load() throws IOException, InterruptedException {
+    /** Every grade scale is in place before the first letter can arrive. It tells of each campus that has entered all its rows. */
+    void load(Consumer<Campus> done) throws IOException, InterruptedException {
         Parallel first = new Parallel();
         Parallel second = new Parallel();
         for (Campus campus : registers.consortium.campuses()) {
@@ -32,7 +33,10 @@ final class Loader {
             if (!courses.isEmpty()) {
                 first.add(() -> commit(campus, "courses", courses));
             }
-            second.add(() -> students(rows));
+            second.add(() -> {
+                students(rows);
+                done.accept(campus);
+            });
         }
         first.run(registers.consortium.size());
         second.run(registers.consortium.size());

@@ -7,8 +7,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,11 +35,8 @@ final class LongTurns {
 
     void report(Site site, Consortium consortium, Report report) throws IOException {
         for (Campus campus : consortium.campuses()) {
-            Path log = site.data().resolve(campus.name() + ".log");
-            if (Files.exists(log)) {
-                try (Stream<String> lines = Files.lines(log)) {
-                    lines.map(LINE::matcher).filter(Matcher::matches).forEach(line -> add(campus.name(), line));
-                }
+            try (Stream<String> lines = site.log(campus)) {
+                lines.map(LINE::matcher).filter(Matcher::matches).forEach(line -> add(campus.name(), line));
             }
         }
         report.figure(

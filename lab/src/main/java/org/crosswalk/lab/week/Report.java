@@ -90,6 +90,14 @@ final class Report {
         return String.format(Locale.ROOT, "%.2f", number);
     }
 
+    static String tenths(double number) {
+        return String.format(Locale.ROOT, "%.1f", number);
+    }
+
+    static String share(double part, double whole) {
+        return tenths(whole == 0 ? 0 : 100 * part / whole) + "%";
+    }
+
     static String percent(long part, long whole) {
         return percent(whole == 0 ? 0 : (double) part / whole);
     }

@@ -1,11 +1,14 @@
 package org.crosswalk.lab.week;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.crosswalk.lab.process.Patience;
 
 /** The benchmark's folder, and the product's command line as it is used on that folder. */
@@ -59,6 +62,20 @@ record Site(Path folder, Path launcher) {
         return Files.exists(file)
                 ? ProcessHandle.of(Long.parseLong(Files.readString(file).strip()))
                 : Optional.empty();
+    }
+
+    /** The peer's log, if it has run on this machine. */
+    Stream<String> log(Campus campus) throws IOException {
+        Path file = data().resolve(campus.name() + ".log");
+        return Files.exists(file) ? Files.lines(file) : Stream.empty();
+    }
+
+    /** When the peer last began to answer, by its log. */
+    Optional<Instant> lastStart(Campus campus) throws IOException {
+        try (Stream<String> lines = log(campus)) {
+            return Streams.findLast(lines.filter(line -> line.contains(campus.name() + " answers at ")))
+                    .map(line -> Instant.parse(line.substring(0, line.indexOf(' '))));
+        }
     }
 
     /** Returns what the command has printed. */

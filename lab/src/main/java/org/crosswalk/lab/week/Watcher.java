@@ -6,6 +6,8 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,9 @@ final class Watcher implements AutoCloseable {
 
     /** How many rows all the steps have changed. */
     final LongAdder changedRows = new LongAdder();
+
+    /** When each campus last showed another's transaction, by {@link System#nanoTime}. */
+    final Map<Campus, Long> lastArrivals = new ConcurrentHashMap<>();
 
     private final Peers peers;
     private final Tracker tracker;
@@ -68,6 +73,7 @@ final class Watcher implements AutoCloseable {
                     for (String id = parser.nextTextValue(); id != null; id = parser.nextTextValue()) {
                         if (!id.startsWith(ownPrefix)) {
                             tracker.shown(id, campus.index(), now);
+                            lastArrivals.put(campus, now);
                         }
                     }
                 } else if (field.equals("changes")) {

@@ -2,6 +2,8 @@ package org.crosswalk.lab.week;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 
 /** The steps of the benchmark that work on a generated network. */
 record Week(Site site, Registers registers, Report report) {
@@ -16,9 +18,20 @@ record Week(Site site, Registers registers, Report report) {
 
     void up() throws IOException, InterruptedException {
         report.heading("Starting the peers");
-        long start = System.nanoTime();
-        site.up();
-        report.figure("all answer after", Report.decimal(Report.secondsSince(start)) + " s");
+        Instant start = Instant.now();
+        try (Meter meter = new Meter(site, registers.consortium)) {
+            site.up();
+            report.figure("all answer after", Report.decimal(meter.second()) + " s");
+            Spread answers = new Spread();
+            for (Campus campus : registers.consortium.campuses()) {
+                site.lastStart(campus)
+                        .filter(start::isBefore)
+                        .ifPresent(
+                                time -> answers.note(campus, start.until(time).toMillis() / 1000.0));
+            }
+            report.figure("each answers after", answers.summary());
+            meter.report(answers, report);
+        }
     }
 
     void load(int editsInATransaction) throws IOException, InterruptedException {
@@ -30,18 +43,22 @@ record Week(Site site, Registers registers, Report report) {
         Peers peers = peers();
         Loader loader = new Loader(registers, peers, editsInATransaction);
         Usage before = Usage.of(site, registers.consortium);
-        long start = System.nanoTime();
-        try (peers;
-                var _ = report.progress(() -> Report.count(loader.enteredRows.sum()) + " of "
-                        + Report.count(census.enteredRows) + " rows entered")) {
-            loader.load();
+        try (Meter meter = new Meter(site, registers.consortium)) {
+            Spread entered = new Spread();
+            try (peers;
+                    var _ = report.progress(() -> Report.count(loader.enteredRows.sum()) + " of "
+                            + Report.count(census.enteredRows) + " rows entered")) {
+                loader.load(campus -> entered.note(campus, meter.second()));
+            }
+            settle();
+            double seconds = meter.second();
+            report.figure(
+                    "load time",
+                    Report.decimal(seconds) + " s, " + Report.count(Math.round(census.visibleRows / seconds))
+                            + " visible rows a second");
+            report.figure("each has entered its own after", entered.summary());
+            meter.report(entered, report);
         }
-        settle();
-        double seconds = Report.secondsSince(start);
-        report.figure(
-                "load time",
-                Report.decimal(seconds) + " s, " + Report.count(Math.round(census.visibleRows / seconds))
-                        + " visible rows a second");
         Usage after = Usage.of(site, registers.consortium);
         after.reportCpuSince(before, census.visibleRows - census.enteredRows, report);
         after.reportSpace(census, report);
@@ -89,6 +106,17 @@ record Week(Site site, Registers registers, Report report) {
                                 Report.count(checker.checkedRows.sum()),
                                 Report.count(checker.checkedHolds.sum()),
                                 Report.count(report.faults() - faultsBefore)));
+    }
+
+    /** For a machine that only hosts peers, while another drives them. */
+    void watch(int seconds) throws IOException, InterruptedException {
+        report.heading("Where this machine's time goes");
+        LongTurns longTurns = new LongTurns();
+        try (Meter meter = new Meter(site, registers.consortium)) {
+            Thread.sleep(Duration.ofSeconds(seconds));
+            meter.report(meter.second(), List.of(), report);
+        }
+        longTurns.report(site, registers.consortium, report);
     }
 
     /** For a machine that only hosts peers. */

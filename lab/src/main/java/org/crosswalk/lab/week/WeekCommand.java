@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
         sortOptions = false)
 public final class WeekCommand implements Callable<Integer> {
     private static final List<String> STEPS =
-            List.of("generate", "up", "load", "run", "tools", "check", "usage", "down");
+            List.of("generate", "up", "load", "run", "tools", "check", "watch", "usage", "down");
 
     @Option(
             names = "--dir",
@@ -38,7 +38,8 @@ public final class WeekCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "STEP",
             defaultValue = "generate,up,load,run,check,down",
-            description = "Any of generate, up, load, run, tools, check, usage and down. They are done in that order.")
+            description =
+                    "Any of generate, up, load, run, tools, check, watch, usage and down. They are done in that order.")
     private List<String> steps;
 
     @Option(names = "--peers", paramLabel = "N", description = "Peers to generate, from 12 to 3,000.")
@@ -131,6 +132,9 @@ public final class WeekCommand implements Callable<Integer> {
             }
             if (steps.contains("check")) {
                 week.check();
+            }
+            if (steps.contains("watch")) {
+                week.watch(options.seconds);
             }
             if (steps.contains("usage")) {
                 week.usage();

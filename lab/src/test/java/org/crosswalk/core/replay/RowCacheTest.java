@@ -2,6 +2,7 @@ package org.crosswalk.core.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +84,7 @@ class RowCacheTest implements Rows.Hiding {
     }
 
     private static Key keyOf(int id) {
-        return Rows.entry(EXAM.byKey, List.of(new Value.Int(id)));
+        return new Key(Ints.toByteArray(id));
     }
 
     @Override

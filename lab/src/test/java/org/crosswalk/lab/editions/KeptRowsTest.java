@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.editions.Story.copy;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosswalk.core.admission.ChangedByUpgrade;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -394,5 +399,51 @@ class KeptRowsTest {
         story.host("south").wipe();
 
         assertThat(story.apply(other).exams("west")).isEqualTo("e1 A");
+    }
+
+    @Test
+    void whatTheRecoveryThenTakesIsListedWithItsValues() {
+        String other = "mapping visits: south.visit(id: e) -> west.exam(id: e).";
+        Story story = new Story(OUT, ON, other).put("north", "exam", "e1", "A").applyKeepingRows(OUT, other);
+        story.host("south").wipe();
+
+        assertThat(listedAtWest(story.apply(other))).containsExactly("RECOVERY e1 A -> ");
+    }
+
+    @Test
+    void soIsWhatANewRankTakesAndBrings() {
+        String rival = copy("east", "south");
+        Story story = new Story(OUT, rival, copy("south", "west", "g <> 'F'"))
+                .put("east", "exam", "e1", "F")
+                .put("north", "exam", "e1", "A")
+                .put("east", "exam", "e2", "B")
+                .put("north", "exam", "e2", "F")
+                .applyKeepingRows(OUT, rival);
+        story.host("south").wipe();
+
+        story.trust("south", "rank = { east = 5 }").apply(OUT, rival);
+
+        assertThat(story.exams("west")).isEqualTo("e2 B");
+        assertThat(listedAtWest(story)).containsExactlyInAnyOrder("RECOVERY e1 A -> ", "RECOVERY  -> e2 B");
+    }
+
+    @Test
+    void aRecoveryThatAltersNothingListsNothing() {
+        assertThat(listedAtWest(droppedDuringARecovery().loseDisk("south"))).isEmpty();
+    }
+
+    private static List<String> listedAtWest(Story story) {
+        return new ChangedByUpgrade(new Batch(story.host("west").disk()))
+                .take(Integer.MAX_VALUE).stream()
+                        .map(row -> row.cause() + " " + text(row.before()) + " -> " + text(row.after()))
+                        .toList();
+    }
+
+    private static String text(List<Value> row) {
+        return row.stream()
+                .filter(Value::isReal)
+                .map(Values::text)
+                .collect(Collectors.joining(" "))
+                .replace("'", "");
     }
 }

@@ -66,6 +66,19 @@ class RowsThatHaveLeftTest {
         assertThat(net.rows("south", "student")).contains("Cyd");
     }
 
+    @Test
+    void aRegradeThatCrossesANewKeyCountsAndIsNoOrphan() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
+        net.cluster.host("pad").setOffline(true);
+        net.edit("north", "set exam 1 course A1", "set exam 1 id 7");
+        net.edit("pad", "set exam 1 grade A");
+        net.cluster.host("pad").setOffline(false);
+        net.cluster.runUntilQuiet();
+        assertThat(net.rows("south", "exam")).contains("7 ada A1 A");
+        assertThat(net.rows("pad", "exam")).isEmpty();
+        assertThat(net.cluster.host("pad").engine().status().orphans().count()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"1", "3"})
     void unlessItsEditCrossesTheNews(String exam) {
@@ -214,7 +227,7 @@ class RowsThatHaveLeftTest {
         assertThat(net.submitWith("write exam(grade) where id = '3'", "set exam 3 grade NULL"))
                 .isInstanceOf(Outcome.Committed.class);
 
-        assertThat(net.rows("north", "exam")).endsWith("3 ada L1 -, 4 ada L1 B");
+        assertThat(net.rows("north", "exam")).endsWith("3 ada L1 -, 4 ada L1 C");
     }
 
     @Test

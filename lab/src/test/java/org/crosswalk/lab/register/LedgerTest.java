@@ -25,7 +25,9 @@ class LedgerTest {
     @ValueSource(
             strings = {
                 "OUTAGES TWO_AWAY REUSE IDS DELETES NULLS UNDOS VISITS FLAT ONE_WAY HIDING",
-                "OUTAGES TWO_AWAY NAMES REUSE SWAPS MOVES IDS DELETES NULLS UNDOS VISITS ONE_WAY"
+                "OUTAGES TWO_AWAY NAMES REUSE SWAPS MOVES IDS DELETES NULLS UNDOS VISITS ONE_WAY",
+                "OUTAGES TWO_AWAY NAMES OTHERS_NAMES REUSE SWAPS IDS UNDOS VISITS ONE_WAY",
+                "OUTAGES NAMES IDS DELETES NULLS FLAT"
             })
     void peersShowWhatTheLedgerGives(String names) {
         Set<Feature> features =

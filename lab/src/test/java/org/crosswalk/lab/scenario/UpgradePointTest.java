@@ -1,17 +1,19 @@
 package org.crosswalk.lab.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.crosswalk.lab.scenario.UpgradeJudge.Verdict;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Upgrades disks that {@code crosswalk-lab upgrade --release} has recorded from 0487a0a. */
 class UpgradePointTest {
@@ -40,10 +42,28 @@ class UpgradePointTest {
                 .allMatch(result -> result.verdict() == Verdict.AS_RETYPED && mayDiffer.contains(result.line()));
     }
 
+    /** The old release logged an accepted delete beside an insert just as one that was not accepted, which must erase nothing. */
     @Test
-    @ExpectedToFail("the old release has netted the delete and the insert in its log")
-    void anUpgradeEndsTheExamThatAResitHadReplaced() throws IOException {
-        anUpgradeAtAnyLineChangesNothing(
-                Recording.fileOf(FOLDER.resolve("open"), "4-a-resit-in-one-transaction-ends-the-old-exam"));
+    void anUpgradeCannotTellWhetherTheDeleteBeforeAResitWasAccepted() throws IOException {
+        Path withGrant = Recording.fileOf(FOLDER.resolve("netted"), "4-a-resit-in-one-transaction-ends-the-old-exam");
+        Path without = Recording.fileOf(FOLDER.resolve("netted"), "4-a-resit-before-a-grant-leaves-the-old-remark");
+
+        assertThat(allButTheDefinition(withGrant)).isNotEmpty().isEqualTo(allButTheDefinition(without));
+        anUpgradeAtAnyLineChangesNothing(without);
+        assertThat(new UpgradeJudge(Recording.read(withGrant)).judge(UpgradePoint.Moment.AT_REST))
+                .noneMatch(result -> result.verdict().isBad());
+    }
+
+    private static Map<String, String> allButTheDefinition(Path file) throws IOException {
+        Map<String, String> records = new HashMap<>();
+        Recording.read(file).points().getLast().disks().forEach((peer, disk) -> {
+            for (List<byte[]> record : Lists.partition(disk, 2)) {
+                String key = new String(record.getFirst(), ISO_8859_1);
+                if (!key.startsWith("D") && !key.contains("kept definition")) {
+                    records.put(peer + key, new String(record.getLast(), ISO_8859_1));
+                }
+            }
+        });
+        return records;
     }
 }

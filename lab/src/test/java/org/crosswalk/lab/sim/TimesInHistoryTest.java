@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimesInHistoryTest {
     private static final long YEAR_MS = Duration.ofDays(365).toMillis();
@@ -114,7 +113,6 @@ class TimesInHistoryTest {
     }
 
     @Test
-    @ExpectedToFail("a clock that is put right looks like one that has fallen behind")
     void aPeerWhoseOwnClockWasAheadDatesLaterEditsRightly() {
         cluster.host("south").skewClock(YEAR_MS);
         cluster.startAll();
@@ -123,6 +121,18 @@ class TimesInHistoryTest {
         enter("south", 2);
 
         assertThat(timeAtSouth(2)).isBefore(now());
+    }
+
+    @Test
+    void soDoesOneThatHadShownNoChangeSinceItsStart() {
+        cluster.host("north").skewClock(YEAR_MS);
+        cluster.startAll();
+        cluster.runUntilQuiet();
+        enter("north", 1);
+        enter("west", 2);
+        enter("south", 3);
+
+        assertThat(timesAtSouth(null, now())).hasSize(3);
     }
 
     private void startAndAgree() {

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TermTest {
     private static final long ADA = 1;
+    private static final List<Mishaps.Fault> ALL_FAULTS = List.of(Mishaps.Fault.values());
 
     private final Registries registries =
             new Registries(Map.of("a", Keys.CODES, "b", Keys.CODES), List.of("ab"), List.of());
@@ -29,15 +30,48 @@ class TermTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2})
     void noPromiseIsBrokenUnderFaults(long seed) {
-        List<Work> work =
-                Stream.of(Work.values()).filter(each -> each != Work.RENUMBER).toList();
+        Term term = Term.play(settings(Registries.SHAPES, ALL_FAULTS, 40, 6, Integer.MAX_VALUE, Work.RENUMBER), seed);
 
-        Term term = Term.play(
-                new Term.Settings(List.of(Keys.values()), work, List.of(Mishaps.Fault.values()), 40, 6), seed);
-
-        // Status can name a mapping that withholds nothing, which is a known issue.
-        assertThat(term.breaches).allMatch(breach -> breach.kind().equals("stopped"));
+        assertThat(term.breaches).isEmpty();
         assertThat(term.committed()).isGreaterThan(50);
+    }
+
+    /** Several campuses have entered each course, and an exam gets to a campus by two routes of one length. */
+    @ParameterizedTest
+    @ValueSource(longs = {18, 32, 55, 59})
+    void noChaseIsStoppedOnATriangleOrADiamond(long seed) {
+        Term.Settings settings = settings(
+                List.of("ab ac bd cd de", "ab bc ca"),
+                List.of(),
+                3,
+                30,
+                3,
+                Work.RENUMBER,
+                Work.REGRADE,
+                Work.CORRECT,
+                Work.STRIKE,
+                Work.RESIT,
+                Work.RENAME,
+                Work.EXPEL,
+                Work.LEAVE);
+
+        assertThat(Term.play(settings, seed).breaches).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void noneIsBrokenIfAFewStudentsAreEditedAllTheTime(long seed) {
+        Term term = Term.play(settings(Registries.SHAPES, ALL_FAULTS, 20, 20, 4, Work.RENUMBER), seed);
+
+        assertThat(term.breaches).isEmpty();
+    }
+
+    private static Term.Settings settings(
+            List<String> shapes, List<Mishaps.Fault> faults, int seconds, int rate, int students, Work... without) {
+        List<Work> work = Stream.of(Work.values())
+                .filter(each -> !List.of(without).contains(each))
+                .toList();
+        return new Term.Settings(shapes, List.of(Keys.values()), work, faults, seconds, rate, students);
     }
 
     @Test

@@ -12,10 +12,15 @@ import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** What an upgrade in place has changed, until the host has listed it for the operator. */
+/** What an upgrade in place has changed, until the host has listed it for the operator. A recovery that may alter kept rows is listed likewise. */
 public record ChangedByUpgrade(Batch batch) {
+    public enum Cause {
+        UPGRADE,
+        RECOVERY
+    }
+
     /** A row is empty where there is none. */
-    public record Difference(String storedTable, List<Value> before, List<Value> after) {}
+    public record Difference(String storedTable, List<Value> before, List<Value> after, Cause cause) {}
 
     /** The last step that the earlier release showed. Only the copy for SQL knows its rows. */
     public record LastShown(long series, long step) {}
@@ -60,16 +65,16 @@ public record ChangedByUpgrade(Batch batch) {
         batch.setCounter(LAST_WAVE, Math.max(batch.counter(LAST_WAVE), wave.clock()));
     }
 
-    /** Whether one of these writes, which are being shown, is of such a wave. */
-    public boolean takeAnyOf(List<PendingWrite> writes) {
-        boolean isAny = false;
+    /** Null unless one of these writes, which are being shown, is of such a wave. */
+    public @Nullable Cause takeAnyOf(List<PendingWrite> writes) {
+        Cause cause = null;
         for (PendingWrite write : writes) {
             if (concerns(write)) {
                 batch.delete(key(WAVES).tau(write.wave()));
-                isAny = true;
+                cause = write.wave().isRepair() ? Cause.RECOVERY : Cause.UPGRADE;
             }
         }
-        return isAny;
+        return cause;
     }
 
     public boolean concerns(PendingWrite write) {
@@ -77,13 +82,14 @@ public record ChangedByUpgrade(Batch batch) {
                 && batch.get(key(WAVES).tau(write.wave())) != null;
     }
 
-    public void add(String table, Value @Nullable [] before, Value @Nullable [] after) {
+    public void add(Cause cause, String table, Value @Nullable [] before, Value @Nullable [] after) {
         batch.put(
                 key(ROWS).fixed64(batch.count(COUNT, 1)),
                 new Encoder()
                         .text(table)
                         .values(before == null ? List.of() : List.of(before))
-                        .values(after == null ? List.of() : List.of(after)));
+                        .values(after == null ? List.of() : List.of(after))
+                        .flag(cause == Cause.RECOVERY));
     }
 
     /** Removes the oldest, and returns them. */
@@ -94,7 +100,11 @@ public record ChangedByUpgrade(Batch batch) {
             batch.scan(key(ROWS), key(ROWS), (key, record) -> {
                 Decoder in = new Decoder(record);
                 keys.add(key);
-                taken.add(new Difference(in.text(), in.values(), in.values()));
+                taken.add(new Difference(
+                        in.text(),
+                        in.values(),
+                        in.values(),
+                        in.hasMore() && in.flag() ? Cause.RECOVERY : Cause.UPGRADE));
                 return taken.size() < limit;
             });
         }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.TakenKeys;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.storage.Space;
@@ -14,7 +15,8 @@ import org.crosswalk.core.store.Encoder;
 
 /**
  * The visible rows in which one inserted value has lost to another's insert under the same key. Nobody has chosen between
- * them, and they may well be about different things. An update of the cell, or the end of one insert, ends the collision.
+ * them, and they may well be about different things. An update of the cell, or the end of one insert, ends the collision. A row that
+ * cannot take a corrected key, since another has that, is one too.
  */
 public final class Collisions {
     private static final String COUNT = "collisions";
@@ -50,9 +52,10 @@ public final class Collisions {
     private boolean collides(Row row) {
         return visibility.view(row) != null
                 && visibility.state(row).live(row.rel) instanceof Life life
-                && life.statements().size() > 1
-                && visibility.tables().row(row.rel, row.key) instanceof Image image
-                && image.cells().stream().anyMatch(Collisions::hasRivals);
+                && ((row.shown instanceof Image shown && TakenKeys.collides(shown))
+                        || (life.statements().size() > 1
+                                && visibility.tables().row(row.rel, row.key) instanceof Image image
+                                && image.cells().stream().anyMatch(Collisions::hasRivals)));
     }
 
     private static boolean hasRivals(List<Cell> cells) {

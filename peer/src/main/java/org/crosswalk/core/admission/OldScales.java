@@ -13,9 +13,9 @@ import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
+import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Version;
 import org.crosswalk.core.replay.Event;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * An edition computes only a cell's present value anew. If that is held, the one before it is of the old scale, and would be misread among
  * the others. So it is converted here, if the old text copied it as it was entered. Else readers see none.
  */
-final class OldScales {
+public final class OldScales {
     private record Input(String table, int column, Type type) {}
 
     /** A head's term with all its variables in the first slot, and the columns that they come from. */
@@ -84,7 +84,8 @@ final class OldScales {
                     && !now.value().equals(row.rel.table.columns().get(c).type().fitOrKeep(before.value()))) {
                 cleared[c] = shown.statementOf(held.source) instanceof Statement seen
                                 && seen.claim().cell(c) instanceof Cell cell
-                                && firstScale(plan, row.rel, c) instanceof Expression scale
+                                && firstScale(plan.atlas, plan.peerName(plan.self), row.rel.table, c)
+                                        instanceof Expression scale
                         ? converted(cell, scale, row.rel.table.columns().get(c).type())
                         : Cell.GONE;
             } else if (held.body.cell(c) != null && old.cell(c) == null) {
@@ -96,15 +97,28 @@ final class OldScales {
                 : held.saying(Claim.patch(held.body.birth(), 0, cleared));
     }
 
+    /** Whether a peer that holds this value converts the one before it. It hears of the new scale only if that changes the held value. */
+    public static boolean convertsBehind(Atlas atlas, String peer, Table table, int column, Value held) {
+        try {
+            return firstScale(atlas, peer, table, column) instanceof Expression scale
+                    && !table.columns()
+                            .get(column)
+                            .type()
+                            .fitOrKeep(scale.evaluate(new Value[] {held}))
+                            .equals(held);
+        } catch (ValueException _) {
+            return false;
+        }
+    }
+
     /** The formula of one value, if just one text has ever changed what this column is given, and the text before it copied that value. */
-    private static @Nullable Expression firstScale(Plan plan, Rel rel, int column) {
-        List<Scale> changed = changedScales(plan, rel, column);
+    private static @Nullable Expression firstScale(Atlas atlas, String peer, Table table, int column) {
+        List<Scale> changed = changedScales(atlas, peer, table, column);
         return changed.size() == 2
                         && changed.getFirst().formula instanceof Expression.Variable
                         && changed.getFirst().inputs.equals(changed.getLast().inputs)
                         && changed.getFirst().inputs.size() == 1
-                        && rel.table
-                                .columns()
+                        && table.columns()
                                 .get(column)
                                 .type()
                                 .storesLike(changed.getFirst().inputs.getFirst().type())
@@ -113,12 +127,12 @@ final class OldScales {
     }
 
     /** Those of the mappings that have given this column more than one, oldest first. */
-    private static List<Scale> changedScales(Plan plan, Rel rel, int column) {
+    private static List<Scale> changedScales(Atlas atlas, String peer, Table table, int column) {
         Map<Integer, Set<Scale>> byMapping = new TreeMap<>();
-        plan.atlas.numbers.versionsOf(plan.self).stream()
+        atlas.numbers.versionsOf(atlas.numbers.peer(peer)).stream()
                 .filter(text -> text.fate() != Fate.DROPPED)
                 .sorted(Comparator.comparing(Version::from))
-                .forEach(text -> Scale.allOf(text.mapping(), plan.peerName(plan.self), rel.table, column)
+                .forEach(text -> Scale.allOf(text.mapping(), peer, table, column)
                         .forEach(byMapping.computeIfAbsent(text.number(), _ -> new LinkedHashSet<>())::add));
         return byMapping.values().stream()
                 .filter(all -> all.size() > 1)
@@ -150,7 +164,8 @@ final class OldScales {
                         && shows.test(event))
                 .flatMap(event -> Stream.ofNullable(event.body.cell(column)))
                 .reduce((_, later) -> later)
-                .filter(_ -> changedScales(plan, row.rel, column).isEmpty())
+                .filter(_ -> changedScales(plan.atlas, plan.peerName(plan.self), row.rel.table, column)
+                        .isEmpty())
                 .orElse(null);
     }
 }

@@ -24,7 +24,11 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
 
     /** From this tau on, the row's events are needed to tell a gap. */
     Tau first() {
-        return gaps().stream().map(Gap::update).reduce(Tau.NEVER, Tau::min);
+        Tau first = Tau.NEVER;
+        for (Gap gap : gaps()) {
+            first = Tau.min(first, gap.update);
+        }
+        return first;
     }
 
     /** Takes the fold of the events that show. */

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.CorrectedKey;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -163,9 +164,17 @@ public final class Visibility implements Rows.Hiding, World {
         return hasHolds()
                 && event.body.canBeHeld()
                 && (isHeld(writer(event))
+                        || followsAHeldNumber(event)
                         || (event.counted
                                 ? repeatsWhatIsHeld(event)
                                 : strictInsert(event.kind, event.body) instanceof Tau insert && isHeld(insert)));
+    }
+
+    /** An own child that was entered under its parent's former number stays there while the new one is held. */
+    private boolean followsAHeldNumber(Event event) {
+        return event.txn.origin() == plan.self
+                && CorrectedKey.numbersFollowedBy(event.body)
+                        .any(number -> !number.equals(event.txn) && isHeld(number));
     }
 
     /** No match shows a counted claim that has a value of a held transaction. */
@@ -252,7 +261,7 @@ public final class Visibility implements Rows.Hiding, World {
 
     @Override
     public Tau keptFrom(Row row) {
-        return new UnansweredUndos(rows, this, row).first();
+        return Tau.min(new UnansweredUndos(rows, this, row).first(), moved().firstWithPendingValue(row));
     }
 
     public LocalCopies copies() {
@@ -278,7 +287,7 @@ public final class Visibility implements Rows.Hiding, World {
     private boolean hidesNothing(Row row) {
         for (int i = 0; i < row.events.size(); i++) {
             Event event = row.events.get(i);
-            if (shows(event) != event.stands() || alters(event)) {
+            if (shows(event) != event.stands() || alters(event) || moved().bringsPendingValue(row, event)) {
                 return false;
             }
         }

@@ -73,10 +73,13 @@ final class FrameChecks {
 
     /** A sender stops once a window of its messages is untaken. Only a recovery keeps those of several connections. */
     void inbox(Link link) {
+        if (link.inbox.size() < 2) {
+            return;
+        }
         LongSummaryStatistics bytes =
                 link.inbox.stream().mapToLong(message -> message.body().length).summaryStatistics();
         require(
-                bytes.getCount() == 0 || bytes.getSum() - bytes.getMax() <= MOST_WINDOWS * Limits.USUAL.untakenBytes(),
+                bytes.getSum() - bytes.getMax() <= MOST_WINDOWS * Limits.USUAL.untakenBytes(),
                 "come after more messages than a window holds");
     }
 

@@ -14,6 +14,8 @@ final class FrameWriter {
     private static final long HEARTBEAT_MS = 1_000;
     private static final long HIDES_EVERY_MS = 2_000;
 
+    private static final Encoder NOTHING = new Encoder(0);
+
     private final Meta meta;
     private final Limits limits;
     private final Strain strain;
@@ -159,8 +161,8 @@ final class FrameWriter {
             link.say(Section.HIDES).number(link.taken).tau(pages.listener.firstHidden());
             link.hidesDueMs = nowMs + HIDES_EVERY_MS;
         }
-        byte[] sections = link.out == null ? Batch.NOTHING : link.out.toBytes();
-        byte[] messages = link.messages == null ? Batch.NOTHING : link.messages.toBytes();
+        Encoder sections = link.out == null ? NOTHING : link.out;
+        Encoder messages = link.messages == null ? NOTHING : link.messages;
         boolean isBusy = strain.isBusy() || (!link.inbox.isEmpty() && !meta.isRecovering);
         Encoder out = new Header(
                         meta.life,
@@ -168,12 +170,12 @@ final class FrameWriter {
                         meta.run,
                         meta.version(),
                         Math.max(link.taken, link.early.lastSeq()),
-                        link.flow.send(sections.length),
+                        link.flow.send(sections.size()),
                         link.flow.echo(),
                         isBusy,
                         link.unsent,
                         link.toldHeld)
-                .write(new Encoder(sections.length + messages.length + 32));
+                .write(new Encoder(sections.size() + messages.size() + 32));
         link.words.forEach(word -> out.octet(Section.WORD.code()).number(word));
         link.words.clear();
         return out.raw(sections).raw(messages).toBytes();

@@ -18,6 +18,7 @@ import org.crosswalk.model.value.Tau;
  * @param yourRun with {@code yourSerial}, the latest state of the addressee's disk that the sender has heard of
  * @param deferred messages up to this one have gone into the sender's repair. It is {@link #RECOVERING} while all do
  * @param owed the messages that are taken and not done
+ * @param wallMs the sender's time of day, which no stamp has moved
  */
 record Hello(
         long firstDefinition,
@@ -35,7 +36,8 @@ record Hello(
         long yourSerial,
         long deferred,
         List<Long> owed,
-        Pages.Summary pages) {
+        Pages.Summary pages,
+        long wallMs) {
     /** The frame's first byte. */
     static final int KIND = 0;
 
@@ -59,7 +61,7 @@ record Hello(
                 .number(yourSerial)
                 .number(deferred);
         pages.write(out.list(owed, out::number));
-        return out.toBytes();
+        return out.fixed64(wallMs).toBytes();
     }
 
     /** From after the first byte. */
@@ -80,6 +82,7 @@ record Hello(
                 in.number(),
                 in.number(),
                 in.list(in::number),
-                Pages.Summary.read(in));
+                Pages.Summary.read(in),
+                in.fixed64());
     }
 }

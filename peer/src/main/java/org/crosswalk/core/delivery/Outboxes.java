@@ -116,7 +116,10 @@ public final class Outboxes {
 
     /** How many changes of own transactions are under way on links that are waited for. Commits wait while it is high. */
     public int ownWeight() {
-        int largest = largeWaves.stream().mapToInt(Debt::openWeight).max().orElse(mostOfOneWave);
+        if (largeWaves.isEmpty()) {
+            return ownWeight;
+        }
+        int largest = largeWaves.stream().mapToInt(Debt::openWeight).max().orElseThrow();
         return ownWeight - (largest - mostOfOneWave);
     }
 

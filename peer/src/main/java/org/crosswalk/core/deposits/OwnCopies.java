@@ -64,7 +64,12 @@ final class OwnCopies {
     }
 
     boolean isAlone() {
-        return neighbours.stream().allMatch(Neighbour::isFormer);
+        for (Neighbour neighbour : neighbours) {
+            if (!neighbour.isFormer()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns when to look again. */

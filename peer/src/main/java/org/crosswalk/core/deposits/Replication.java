@@ -61,7 +61,11 @@ final class Replication {
 
     /** All up to here have had one. */
     Tau furthest() {
-        return Arrays.stream(copies).map(Copy::kept).reduce(safe, Tau::max);
+        Tau furthest = safe;
+        for (Copy copy : copies) {
+            furthest = Tau.max(furthest, copy.kept());
+        }
+        return furthest;
     }
 
     void forgetAll() {

@@ -27,7 +27,7 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
             Value id = shown.binding.local(part.key().getFirst());
             boolean staysNamed = draft.rel.naming() != null
                     && row.own() != null
-                    && !(draft.isDeleted && draft.isRecognised)
+                    && !(draft.isDeleted && (draft.isRecognised || (draft.isDeletedByAction && row.isShared())))
                     && !id.isReal()
                     && !part.equals(row.own())
                     && !(draft.isDeleted && (isPartedByAHiddenOne(id) || draft.released.contains(id)))

@@ -89,6 +89,8 @@ final class Draft {
 
     /** The action of a foreign key has changed it. */
     boolean isActedOn;
+    /** See {@link #leavesOthers}. */
+    boolean goesWithAParentThatLeaves;
 
     Draft(Rel rel, Value[] values) {
         this.rel = rel;
@@ -139,15 +141,45 @@ final class Draft {
         return isNamed && !isDeleted && seen == null && base != null && base.own() == null;
     }
 
-    /** Whether its new key leaves it who it was: it is no reference, or has come by a cascade. An exam that is given to another student is news. */
-    boolean isOnlyRenamed() {
-        return Arrays.stream(rel.key)
-                .allMatch(column -> !typed.get(column) || cascaded.get(column) || !rel.isReference[column]);
-    }
-
     /** Whether it is one with others by its name, and has been given another. */
     boolean isParting() {
         return base != null && base.parts().size() > 1 && rel.naming() != null && hasTyped(rel.naming());
+    }
+
+    /** Whether an own entry gets another name, and leaves the old one to the other peers that have entered the row. */
+    boolean leavesOthers() {
+        return base != null
+                && (rel.naming() instanceof int[] naming
+                        ? !isRecognised && !base.at(naming).equals(EditRunner.pick(values, naming))
+                        : isMoved()
+                                && (goesWithAParentThatLeaves
+                                        || Arrays.stream(rel.key).anyMatch(chosen::get)))
+                && base.isShared();
+    }
+
+    /** Whether it has referred to this parent, and does so under that one's new key. */
+    boolean hasFollowed(Draft parent) {
+        return rel.table.foreignKeys().stream()
+                .filter(reference -> reference.parent().equals(parent.rel.table.name()))
+                .anyMatch(reference -> {
+                    int[] mine = Rel.ints(reference.columns());
+                    int[] theirs = Rel.ints(reference.parentColumns());
+                    return requireNonNull(base)
+                                    .at(mine)
+                                    .equals(requireNonNull(parent.base).at(theirs))
+                            && EditRunner.pick(values, mine).equals(EditRunner.pick(parent.values, theirs));
+                });
+    }
+
+    /** Another peer's child stays under the old name, unless it was written only for the entry that leaves. */
+    boolean staysBehind(Draft parent, Table.ForeignKey reference) {
+        int column = reference.columns().getFirst();
+        return base != null
+                && base.own() == null
+                && !typed.get(column)
+                && !base.winner(column)
+                        .parent()
+                        .equals(requireNonNull(parent.base).birthsToNote());
     }
 
     /** The value that its author has read in a column, if another shows by now. Otherwise null. */

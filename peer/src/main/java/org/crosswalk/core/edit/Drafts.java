@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.crosswalk.core.admission.holds.Constraints;
 import org.crosswalk.core.admission.holds.Constraints.Columns;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
+import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
@@ -24,6 +25,7 @@ import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.request.Expectations;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Table;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that a transaction has looked at, found by their keys and references. A row that shows gets a draft when it is first found. */
 final class Drafts {
+    /** So many rows are asked for their parent. */
+    private static final int SIBLINGS = 8;
+
     private record Place(long columns, List<Value> values) {}
 
     private final List<Draft> drafts = new ArrayList<>();
@@ -47,7 +52,10 @@ final class Drafts {
     private final Constraints constraints;
     private final Tables shown;
 
-    Drafts(Constraints constraints, Tables shown) {
+    private final Rows rows;
+
+    Drafts(Rows rows, Constraints constraints, Tables shown) {
+        this.rows = rows;
         this.constraints = constraints;
         this.shown = shown;
     }
@@ -109,6 +117,21 @@ final class Drafts {
         return parents;
     }
 
+    /** A peer without a table of students knows one only by the copies of her other exams. This is the parent that those name, if the key begins with hers. */
+    Stamps parentOfSiblings(Draft child) {
+        Rel rel = child.rel;
+        int first = rel.key[0];
+        if (rel.key.length == 1 || rel.isReference[first] || !rel.canBeRekeyed()) {
+            return Stamps.NONE;
+        }
+        return rows.find(new Access(rel, new int[] {first}, -1), List.of(child.values[first]), null, SIBLINGS).stream()
+                .flatMap(sibling -> Stream.ofNullable(shown.row(rel, sibling.key)))
+                .map(sibling -> sibling.winner(first).parent())
+                .filter(parent -> parent.size() > 0)
+                .findFirst()
+                .orElse(Stamps.NONE);
+    }
+
     /** A new number takes the child along, or the child goes by an id. Any other child is moved only by a cascade that comes back from elsewhere. */
     static boolean canFollow(Reference reference) {
         return reference.declared().onUpdate() == Table.Action.CASCADE
@@ -124,7 +147,7 @@ final class Drafts {
                 }
             }
         }
-        return findShown(by, values).map(Image::births).findFirst().orElse(Stamps.NONE);
+        return findShown(by, values).map(Image::birthsToNote).findFirst().orElse(Stamps.NONE);
     }
 
     Draft open(Image base) {

@@ -69,7 +69,7 @@ public final class Editor implements VisibleRows {
         this.rows = rows;
         this.visibility = visibility;
         this.constraints = constraints;
-        sheet = new EditRunner(plan, constraints, visibility.tables(), new Tables(plan, rows.present()));
+        sheet = new EditRunner(plan, rows, constraints, visibility.tables(), new Tables(plan, rows.present()));
     }
 
     static void require(boolean holds, String code, Supplier<String> message) {
@@ -192,6 +192,11 @@ public final class Editor implements VisibleRows {
     public Outcome.@Nullable Refused checkWhatReadersSee() {
         if (refusalOf(shownEffects) instanceof Outcome.Refused refusal) {
             return refusal;
+        }
+        try {
+            new KeptKeys(plan).requireNone(sheet.drafts());
+        } catch (Refusal refusal) {
+            return refusal.outcome;
         }
         Tables shown = visibility.tables();
         return sheet.drafts().stream()

@@ -15,6 +15,7 @@ import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The events by which another peer's row follows its parent to a new key, and back. It is not edited by that, and keeps its author. */
 final class Following {
@@ -41,9 +42,53 @@ final class Following {
                         Stamps.of(stamp),
                         Taint.NONE,
                         Route.of(rel.place(column)),
-                        Tau.NONE,
+                        isChosen.test(column) && rel.isParent ? part.life().lastCame() : Tau.NONE,
                         null)
                 .referringTo(row.winner(column).parent()));
+        return new Claim(row.entryIn(part), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells);
+    }
+
+    /** Likewise for an undo. Each reference is for the parent that the row had before. */
+    static Claim back(Image row, Image before, Image.Piece part, Map<Integer, Value> key, Tau stamp) {
+        Claim edit = edit(row, part, key, stamp);
+        Cell[] cells = edit.cells().clone();
+        key.keySet()
+                .forEach(column -> cells[column] =
+                        cells[column].referringTo(before.winner(column).parent()));
+        return edit.withCells(cells);
+    }
+
+    /** Whether an event gives a parent a new number, and does not only take a row along with its own parent. */
+    static boolean isNewNumber(Change change) {
+        return change.rel.isParent
+                && change.rel.naming() == null
+                && columnsOf(change).stream()
+                        .allMatch(column -> change.rel.keyPlace[column] >= 0 && !change.rel.isReference[column]);
+    }
+
+    /**
+     * The body of an edit that shows a part of a row under its former key, for as long as its source gives it under a number that this peer has given since
+     * {@code undone}. Null if it has not come by such a number.
+     */
+    static @Nullable Claim takeBack(Rel rel, Image.Piece part, Map<Integer, Value> key, Tau undone, Tau stamp) {
+        Claim support = part.life().statements().getFirst().claim();
+        Tau placed = support.support().needs().last();
+        if (placed.origin() != stamp.origin() || placed.isBefore(undone)) {
+            return null;
+        }
+        Cell[] cells = new Cell[rel.width];
+        key.forEach((column, value) -> cells[column] = new Cell(
+                value,
+                value.equals(part.key().get(rel.keyPlace[column])) ? Cell.Kind.REPLACED : Cell.Kind.ENTERED,
+                Cell.Verb.INSERT,
+                support.root(),
+                support.root(),
+                Stamps.of(stamp),
+                Stamps.of(stamp),
+                Taint.NONE,
+                Route.of(rel.place(column)),
+                placed,
+                null));
         return new Claim(part.life().birth(), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells);
     }
 

@@ -1,5 +1,7 @@
 package org.crosswalk.core.edit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +38,7 @@ final class OwnEvents {
 
     private final Plan plan;
     private final Rows rows;
+    private final Visibility visibility;
     private final Tables shown;
     private final Tables all;
     private final Deletion deletion;
@@ -53,6 +56,7 @@ final class OwnEvents {
         this.plan = plan;
         this.rows = rows;
         this.stamp = stamp;
+        this.visibility = visibility;
         shown = visibility.tables();
         all = new Tables(plan, rows.present());
         deletion = new Deletion(rows, visibility, constraints, shown, all);
@@ -95,7 +99,10 @@ final class OwnEvents {
         } else if (!met.isEmpty() || draft.isParting()) {
             draft.typeRepeatedValues();
         }
-        if (draft.base != null && (draft.isDeleted || (draft.isMoved() && !draft.keepsItsAuthor()))) {
+        if (draft.leavesOthers() && draft.rel.naming() == null) {
+            Image.Piece own = requireNonNull(requireNonNull(draft.base).own());
+            erase(draft.rel, own.key(), own.life().ownBirth(), Tau.NONE, Claim.STAYS_HERE | Claim.OWN_ROW_ALONE);
+        } else if (draft.base != null && (draft.isDeleted || (draft.isMoved() && !draft.keepsItsAuthor()))) {
             delete(draft, draft.base);
         }
         if (!draft.isDeleted) {
@@ -188,8 +195,46 @@ final class OwnEvents {
         for (Image.Piece part : editedParts(base)) {
             edit(draft.rel, part, cells);
         }
+        if (own != null && showsWhereItNoLongerIs(base, own)) {
+            edit(draft.rel, base.parts().getFirst(), cells);
+        } else if (own != null && !base.parts().contains(own) && base.isShared()) {
+            // Where an own row is stored, a NULL would hide nothing of the entries that it meets under its corrected
+            // key.
+            Cell[] nulls = Arrays.stream(cells)
+                    .map(cell -> cell != null && cell.kind() == Cell.Kind.NULL ? cell : null)
+                    .toArray(Cell[]::new);
+            if (Arrays.stream(nulls).anyMatch(Objects::nonNull)) {
+                edit(draft.rel, base.parts().getFirst(), nulls);
+            }
+        }
+        if (own == null && draft.rel.naming() instanceof int[] naming && draft.hasTyped(naming)) {
+            renameOtherEntries(draft.rel, base, cells);
+        }
         if (own != null && draft.isRecognised && draft.isParting()) {
             correctOtherNames(draft, base, met);
+        }
+    }
+
+    /** Whether an own row has followed its parent to one key, and on to another that readers have yet to see. Its stored values no longer reach the first. */
+    private boolean showsWhereItNoLongerIs(Image row, Image.Piece own) {
+        List<Value> key = row.parts().getFirst().key();
+        return !row.parts().contains(own)
+                && !(rows.get(row.rel(), key).state().live(row.rel()) instanceof Life present
+                        && present.births().has(own.life().birth()));
+    }
+
+    /** Each entry of a merged row gets the new name by itself, since their sources follow it one by one. */
+    private void renameOtherEntries(Rel rel, Image base, Cell[] cells) {
+        Cell[] name = new Cell[cells.length];
+        Arrays.setAll(name, column -> rel.isName(column) ? cells[column] : null);
+        for (Image.Piece part : base.parts()) {
+            part.life().entries().stream()
+                    .filter(birth -> part.takesEdits() && !birth.equals(birthOf(rel, part)))
+                    .forEach(birth -> add(
+                            rel,
+                            part.key(),
+                            State.EDIT,
+                            new Claim(birth, null, List.of(), part.life().since(), 0, 0, Tau.NONE, name)));
         }
     }
 
@@ -252,8 +297,11 @@ final class OwnEvents {
                     .filter(cell -> cell.value().equals(seen) && cell.age().isBefore(winner))
                     .toList());
         }
+        Tau sawInOthers = draft.rel.isName(column) && base.own() == null && !draft.meetsOnlyUnseen
+                ? met.stream().map(row -> saw(row.cells().get(column))).reduce(Tau.NONE, Tau::max)
+                : sawInJoined(met, draft, column);
         return Tau.max(
-                Tau.max(saw(base.cells().get(column)), sawInJoined(met, draft, column)),
+                Tau.max(saw(base.cells().get(column)), sawInOthers),
                 draft.spelled[column] instanceof Value.Null ? winner : Tau.NONE);
     }
 
@@ -270,8 +318,9 @@ final class OwnEvents {
         List<Value> key = EditRunner.pick(draft.spelled, rel.key);
         if (all.row(rel, key) instanceof Image held
                 && held.own() instanceof Image.Piece own
+                && !showsElsewhere(held, own)
                 && shown.row(rel, key) == null) {
-            erase(rel, own, Tau.NONE);
+            erase(rel, own, Tau.NONE, false);
         }
 
         Cell[] cells = new Cell[rel.width];
@@ -308,16 +357,16 @@ final class OwnEvents {
         Life former = moved != null
                 ? moved.life()
                 : draft.base != null && draft.isMoved() && takeOvers.succeeds(draft.base) ? draft.base.life() : null;
-        Tau birth = moved != null ? moved.life().birth() : stamp.inRound(typedKeys.size());
+        Tau birth = moved != null ? moved.life().ownBirth() : stamp.inRound(typedKeys.size());
         draft.birth = birth;
         Cell exists = cell(
-                former != null && !former.identity().equals(Rel.entryOfBirth(birth))
-                        ? former.identity()
+                former != null && !former.ownIdentity().equals(Rel.entryOfBirth(birth))
+                        ? former.ownIdentity()
                         : entersNewcomers ? Claim.NEWCOMER : Claim.ENTERED,
                 Cell.Verb.INSERT,
                 stamp,
                 rel.place(rel.key[0]),
-                moved != null && draft.isOnlyRenamed() ? moved.life().entered() : Tau.NONE);
+                moved != null ? moved.life().entered() : Tau.NONE);
         add(
                 rel,
                 key,
@@ -334,6 +383,15 @@ final class OwnEvents {
         if (draft.base != null && former != null) {
             clearAgain(draft, draft.base, key, birth);
         }
+    }
+
+    /** An own row is not held if readers only have it under another key, since its parent's new number has yet to show. */
+    private boolean showsElsewhere(Image row, Image.Piece own) {
+        return !row.parts().contains(own)
+                || !visibility
+                        .state(row.rel(), own.key())
+                        .correctedKey(row.rel(), own.life().birth())
+                        .isEmpty();
     }
 
     /** A reference in a key that an edit has pointed to another parent counts as an update, like any other reference. Null if none has. */
@@ -376,7 +434,10 @@ final class OwnEvents {
         Rel rel = draft.rel;
         boolean isOwn = base.own() != null;
         boolean isSameRow = isOwn || takeOvers.succeeds(base);
-        boolean takesOnlyOwn = isOwn && rel.naming() != null && !draft.hasTyped(rel.naming()) && !rel.isName(column);
+        boolean takesOnlyOwn = !rel.isName(column)
+                && (draft.leavesOthers()
+                        || (isOwn && draft.goesWithAParentThatLeaves)
+                        || (isOwn && rel.naming() != null && !draft.hasTyped(rel.naming())));
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
                 .filter(cell -> !isOwn || rel.isName(column) || !cell.hasComeHome())
@@ -457,13 +518,16 @@ final class OwnEvents {
     }
 
     private void delete(Draft draft, Image row) {
-        deletion.forEachPart(draft, row, (part, saw) -> erase(draft.rel, part, saw));
+        deletion.forEachPart(draft, row, (part, saw) -> erase(draft.rel, part, saw, !draft.isDeleted));
     }
 
     /** With 0 for what it saw, nothing is deleted elsewhere. */
-    private void erase(Rel rel, Image.Piece part, Tau saw) {
-        boolean isAlone = part.life().births().size() == 1 && part.life().isOnlyOwn();
-        int flags = (saw.isNone() ? Claim.STAYS_HERE : 0) | (isAlone ? Claim.OWN_ROW_ALONE : 0);
+    private void erase(Rel rel, Image.Piece part, Tau saw, boolean isMoved) {
+        boolean isAlone = (part.life().births().size() == 1 || saw.isNone())
+                && part.life().isOnlyOwn();
+        int flags = (saw.isNone() ? Claim.STAYS_HERE : 0)
+                | (isAlone ? Claim.OWN_ROW_ALONE : 0)
+                | (isAlone && isMoved && rel.isParent ? Claim.RENAMED : 0);
         // Two rows are one until the end of the first has arrived. The delete is for both.
         Stream<Tau> successors = part.life().statements().stream()
                 .map(Statement::claim)
@@ -486,7 +550,7 @@ final class OwnEvents {
                         && !present.births().has(seen.life().birth())
                         && seen.life().births().has(present.birth())
                 ? present.birth()
-                : seen.life().birth();
+                : seen.life().ownBirth();
     }
 
     private void add(Rel rel, List<Value> key, int kind, Claim body) {

@@ -38,11 +38,12 @@ final class TakeOvers {
         this.shown = shown;
     }
 
-    /** Whether all who have entered the row drop it. The new one is then the only place for their late edits. */
+    /** Whether all who have entered the row drop it, or it is a parent that nobody has entered. The new one is then the only place for their late edits. */
     boolean succeeds(Image row) {
         return row.own() == null
                 && row.rel().naming() == null
-                && row.witnesses().stream().allMatch(support -> isDropped(support.claim()));
+                && ((row.rel().isParent && row.isGathered())
+                        || row.witnesses().stream().allMatch(support -> isDropped(support.claim())));
     }
 
     private boolean isDropped(Claim support) {

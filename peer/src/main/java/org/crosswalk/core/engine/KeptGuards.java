@@ -8,63 +8,128 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.KeptGuard;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.RowsLetThrough;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Ends a visit when this peer hears of that, if the enrolment has meanwhile let newer rows through. In the order of stamps those would never have
- * reached the host, and its corrections of them would find no row and leave home. So this peer logs that the guard has lasted until now.
+ * Ends a visit when this peer hears of that, if the enrolment or a tested value has meanwhile let other rows through. In the order of stamps those
+ * would never have reached the host, and its corrections of them would find no row and leave home. So this peer logs that the guard has lasted until now.
  */
 final class KeptGuards {
-    /** A guard with more readers, such as that of a whole course, may be taken to have no newer one. */
-    private static final int MOST_READERS = 256;
+    /** A late change of a value, and its row's state at the end of that transaction without it. */
+    private record Update(Tau tau, State without, RowsLetThrough rows) {}
 
     private final Core core;
     private final Map<Row, Change> ends = new LinkedHashMap<>(0);
+    /** For those of the ends that have any. */
+    private final Map<Row, RowsLetThrough> afterEnds = new LinkedHashMap<>(0);
+
+    private final Map<Row, Update> updates = new LinkedHashMap<>(0);
 
     /** Before a wave's changes are applied. */
     KeptGuards(Core core, List<Change> changes) {
         this.core = core;
         for (Change change : changes) {
-            if (change.rel.isGuardOnACycle && change.count > 0 && endsARow(change) && !change.tau.isEdition()) {
-                Row row = core.rows.get(change.rel, core.plan.open(change.row));
-                core.rows.reach(row, change.tau.txn());
-                if (row.state().live(row.rel) != null && core.replay.isReadByALaterRow(row, change.tau, MOST_READERS)) {
-                    ends.merge(row, change, (one, other) -> one.tau.isAfter(other.tau) ? one : other);
-                }
+            if (change.count <= 0 || change.tau.isEdition() || change.kind == Change.COUNT) {
+            } else if (change.rel.isGuardOnACycle
+                    ? endsAGuard(change)
+                    : KeptGuard.leaves(core.plan, change.rel, change.kind, change.body)) {
+                noteEnd(change);
+            } else if (KeptGuard.isTested(change.rel, change.kind, change.body)) {
+                noteUpdate(change);
             }
         }
     }
 
-    private static boolean endsARow(Change change) {
+    private static boolean endsAGuard(Change change) {
         return change.kind == State.END
                 ? change.body.exists()
                 : change.kind == State.ERASE && change.body.cells().length == 0;
     }
 
-    boolean isEmpty() {
-        return ends.isEmpty();
+    private void noteEnd(Change end) {
+        if (liveRow(end) instanceof Row row
+                && !(ends.get(row) instanceof Change other && other.tau.isAtLeast(end.tau))) {
+            ends.put(row, end);
+            // A kept copy hears no more of its row. So it is not kept for what a route that is itself behind has
+            // brought.
+            RowsLetThrough later = row.rel.isGuardOnACycle
+                    ? new RowsLetThrough(core.replay, row, end.tau, true)
+                    : new RowsLetThrough(core.replay, row, end.tau, false).lessUnsettled();
+            if (!later.isEmpty()) {
+                afterEnds.put(row, later);
+            }
+        }
     }
 
-    /** Afterwards: a start and an end for each that has gone. */
-    List<Change> toLog() {
-        List<Change> changes = new ArrayList<>(0);
-        Tau now = ends.isEmpty() ? Tau.NONE : core.clock.forEdition();
-        ends.forEach((row, end) -> {
-            core.rows.reach(row, end.tau.txn());
-            Tau gone = whenGone(row, end.tau);
-            if (row.state().live(row.rel) == null
-                    && gone.isSome()
-                    && row.stateAt(gone.previous()).live(row.rel) instanceof Life life
-                    && life.statements().getFirst().claim() instanceof Claim last
-                    && last.birth().isSome()) {
-                Claim kept = KeptGuard.of(last);
-                boolean isDeleted = end.kind == State.END && end.body.birth().isSome();
-                changes.addAll(Change.between(row, kept, gone, kept.ended(isDeleted), now));
+    private void noteUpdate(Change change) {
+        if (liveRow(change) instanceof Row row
+                && !(updates.get(row) instanceof Update other && other.tau.isAtMost(change.tau))) {
+            RowsLetThrough later = new RowsLetThrough(core.replay, row, change.tau, true);
+            if (!later.isEmpty()) {
+                updates.put(row, new Update(change.tau, row.stateAt(endOf(change.tau)), later));
             }
-        });
+        }
+    }
+
+    private @Nullable Row liveRow(Change change) {
+        Row row = core.rows.get(change.rel, core.plan.open(change.row));
+        core.rows.reach(row, change.tau.txn());
+        return row.state().live(row.rel) != null ? row : null;
+    }
+
+    private static Tau endOf(Tau tau) {
+        return tau.inRound(Tau.ROUNDS - 1);
+    }
+
+    boolean isEmpty() {
+        return afterEnds.isEmpty() && updates.isEmpty();
+    }
+
+    /** Afterwards: a start and an end for each row or value that has gone. */
+    List<Change> toLog() {
+        afterEnds.values().removeIf(rows -> !rows.isOneTakenBack());
+        updates.values().removeIf(update -> !update.rows.isOneTakenBack());
+        if (isEmpty()) {
+            return List.of();
+        }
+        // A copy that is kept needs the guards for its way home.
+        boolean keepsACopy = afterEnds.keySet().stream().anyMatch(row -> !row.rel.isGuardOnACycle);
+        ends.keySet().removeIf(row -> !afterEnds.containsKey(row) && !(keepsACopy && row.rel.isGuardOnACycle));
+        List<Change> changes = new ArrayList<>();
+        Tau now = core.clock.forEdition();
+        ends.forEach((row, end) -> changes.addAll(keepRow(row, end, now)));
+        updates.forEach((row, update) -> changes.addAll(keepValues(row, update, now)));
         return changes;
+    }
+
+    private List<Change> keepRow(Row row, Change end, Tau now) {
+        core.rows.reach(row, end.tau.txn());
+        Tau gone = whenGone(row, end.tau);
+        if (row.state().live(row.rel) == null
+                && gone.isSome()
+                && row.stateAt(gone.previous()).live(row.rel) instanceof Life life
+                && life.statements().getFirst().claim() instanceof Claim last
+                && last.birth().isSome()
+                && !KeptGuard.hasFollowed(
+                        new Tables(core.plan, core.rows.present().before(endOf(gone))), row.rel, row.key, last)) {
+            Claim kept = KeptGuard.of(last);
+            boolean isDeleted = end.kind == State.END && end.body.birth().isSome();
+            return Change.between(row, kept, gone, kept.ended(isDeleted), now);
+        }
+        return List.of();
+    }
+
+    private List<Change> keepValues(Row row, Update update, Tau now) {
+        Tau from = update.tau;
+        core.rows.reach(row, from.txn());
+        return KeptGuard.values(row.rel, row.key, update.without, row.stateAt(endOf(from))) instanceof Claim kept
+                ? Change.between(row, kept, from, Claim.NOTHING, now)
+                : List.of();
     }
 
     /** The first tau, from one end on and in its transaction, at which no support is left; or 0. The ends of several routes come in any order. */

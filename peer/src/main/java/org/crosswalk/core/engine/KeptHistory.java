@@ -1,6 +1,7 @@
 package org.crosswalk.core.engine;
 
 import java.util.List;
+import org.crosswalk.core.history.Dates;
 import org.crosswalk.core.history.HistorySources;
 import org.crosswalk.core.history.KeptChanges;
 import org.crosswalk.core.history.LossFinder;
@@ -31,8 +32,7 @@ final class KeptHistory {
                 sources,
                 this::hasReaders,
                 () -> Math.max(core.meta.clock, Tau.clockAt(core.delivery.wallMs()) - 1),
-                () -> core.delivery.wallMs(),
-                () -> core.delivery.nowMs());
+                () -> new Dates.Clocks(core.delivery.wallMs(), core.delivery.nowMs(), core.delivery.clocksAheadMs()));
         core.batch.scan(Space.PICTURE.key(), Space.PICTURE.key(), (_, _) -> {
             isBeingUpgraded = true;
             return false;

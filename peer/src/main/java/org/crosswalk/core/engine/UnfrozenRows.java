@@ -3,6 +3,7 @@ package org.crosswalk.core.engine;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,20 +29,29 @@ final class UnfrozenRows {
         return Link.eventFeed(2 * Link.MOST + link.index());
     }
 
+    /** Whether an edition has followed one that kept a neighbour's rows here. Its recovery may then derive those otherwise. */
+    static boolean mayBeAlteredBy(Plan plan, Link link) {
+        return lastTexts(plan, link).stream()
+                .anyMatch(text -> text.fate() == Fate.KEPT && text.until().isBefore(plan.network.since()));
+    }
+
     /** Those in which a neighbour has only rows that were kept before the last drop. */
     static Set<String> tables(Plan plan, Link link) {
+        Map<String, Boolean> areKept = new HashMap<>();
+        for (Version text : lastTexts(plan, link)) {
+            boolean isKept = text.fate() == Fate.KEPT && text.until().isBefore(plan.atlas.lastDrop());
+            text.mapping().head().forEach(atom -> areKept.merge(atom.table().name(), isKept, Boolean::logicalAnd));
+        }
+        return Maps.filterValues(areKept, Boolean::booleanValue).keySet();
+    }
+
+    private static Collection<Version> lastTexts(Plan plan, Link link) {
         Map<Integer, Version> last = new HashMap<>();
         plan.atlas.numbers.versionsOf(plan.self).stream()
                 .filter(text -> text.mapping().source().equals(link.name))
                 .forEach(text -> last.merge(
                         text.number(), text, (one, other) -> other.until().isAfter(one.until()) ? other : one));
-        Map<String, Boolean> areKept = new HashMap<>();
-        for (Version text :
-                Maps.filterValues(last, each -> each.fate() != Fate.REPLACED).values()) {
-            boolean isKept = text.fate() == Fate.KEPT && text.until().isBefore(plan.atlas.lastDrop());
-            text.mapping().head().forEach(atom -> areKept.merge(atom.table().name(), isKept, Boolean::logicalAnd));
-        }
-        return Maps.filterValues(areKept, Boolean::booleanValue).keySet();
+        return Maps.filterValues(last, each -> each.fate() != Fate.REPLACED).values();
     }
 
     /** The retractions, for the log, of those that an edition gives back to their source. */

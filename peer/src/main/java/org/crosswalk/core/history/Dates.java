@@ -3,6 +3,7 @@ package org.crosswalk.core.history;
 import com.google.common.collect.Range;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -15,8 +16,23 @@ import org.crosswalk.model.value.Tau;
  *
  * <p>It could be this peer's clock that is behind. So that dates changes only if it has agreed with the stamps in this run, and has not been set
  * since. For other peers' changes, it must have agreed with one of theirs. A run that begins while dated stamps are still ahead goes on dating.
+ * The clock also counts if it agrees with most of the neighbours' clocks.
  */
 public final class Dates {
+    /** @param neighboursAheadMs how far the neighbours' times of day are ahead of the steady clock */
+    public record Clocks(long wallMs, long steadyMs, Collection<Long> neighboursAheadMs) {
+        boolean agreesWith(long aheadMs) {
+            return Range.open(wallMs - steadyMs - TOLERANCE_MS, wallMs - steadyMs + TOLERANCE_MS)
+                    .contains(aheadMs);
+        }
+
+        /** It has a vote itself, but needs another. */
+        boolean agreesWithMost() {
+            long agreeing = neighboursAheadMs.stream().filter(this::agreesWith).count();
+            return agreeing > 0 && 2 * agreeing >= neighboursAheadMs.size();
+        }
+    }
+
     private static final char DATE = 'd';
     private static final int MOST_RECALLED = 1_000;
     private static final long TOLERANCE_MS = Duration.ofMinutes(1).toMillis();
@@ -66,8 +82,9 @@ public final class Dates {
      *
      * @param heard the latest stamp that this peer knows of
      */
-    boolean needsNote(Tau stamp, boolean isOwn, Tau heard, long wallMs, long steadyMs) {
-        long offsetMs = wallMs - steadyMs;
+    boolean needsNote(Tau stamp, boolean isOwn, Tau heard, Clocks clocks) {
+        long wallMs = clocks.wallMs;
+        long offsetMs = wallMs - clocks.steadyMs;
         if (!hasRecalled && latest.isSome()) {
             recall(wallMs, offsetMs);
         }
@@ -76,8 +93,7 @@ public final class Dates {
             agree(isOwn, offsetMs);
         }
         return stamp.wallMs() > wallMs + TOLERANCE_MS
-                && Range.open(offsetMs - TOLERANCE_MS, offsetMs + TOLERANCE_MS)
-                        .contains(isOwn ? agreedWithAnyMs : agreedWithOthersMs)
+                && (clocks.agreesWith(isOwn ? agreedWithAnyMs : agreedWithOthersMs) || clocks.agreesWithMost())
                 && of(stamp).toEpochMilli() == stamp.wallMs();
     }
 

@@ -96,8 +96,9 @@ public final class KeptChanges {
     }
 
     /** A change shows at this time of day. {@code now} is after all that is stored. */
-    void date(Tau stamp, boolean isOwn, Tau now, long wallMs, long steadyMs) {
-        if (dates.needsNote(stamp, isOwn, now, wallMs, steadyMs)) {
+    void date(Tau stamp, boolean isOwn, Tau now, Dates.Clocks clocks) {
+        long wallMs = clocks.wallMs();
+        if (dates.needsNote(stamp, isOwn, now, clocks)) {
             dates.note(stamp, isOwn, wallMs);
             addUnlogged(
                     now,

@@ -10,12 +10,14 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.RelatedRows;
 import org.crosswalk.core.admission.holds.StepObserver;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Event;
@@ -33,8 +35,7 @@ public final class LossFinder implements StepObserver {
     private final Visibility visibility;
     private final BooleanSupplier hasReaders;
     private final LongSupplier clock;
-    private final LongSupplier wallMs;
-    private final LongSupplier steadyMs;
+    private final Supplier<Dates.Clocks> clocks;
 
     private final ListedTexts texts;
     private Listings listings;
@@ -52,16 +53,11 @@ public final class LossFinder implements StepObserver {
 
     /** The clock gives the time of day, or that of the latest stamp if that is later. */
     public LossFinder(
-            HistorySources sources,
-            BooleanSupplier hasReaders,
-            LongSupplier clock,
-            LongSupplier wallMs,
-            LongSupplier steadyMs) {
+            HistorySources sources, BooleanSupplier hasReaders, LongSupplier clock, Supplier<Dates.Clocks> clocks) {
         this.sources = sources;
         this.hasReaders = hasReaders;
         this.clock = clock;
-        this.wallMs = wallMs;
-        this.steadyMs = steadyMs;
+        this.clocks = clocks;
         visibility = sources.visibility();
         texts = new ListedTexts(sources.rows().batch);
         listings = new Listings(texts);
@@ -82,8 +78,9 @@ public final class LossFinder implements StepObserver {
         for (int i = 0; i < item.events.size() && !takesBack; i++) {
             Event event = item.events.get(i);
             if (isUncovered.test(event.born)) {
-                // What comes back of an edit can end its row.
-                takesBack = event.kind == State.END && event.tau.isOfSameTxn(lastValue);
+                // What comes back of an edit can end its row, or move it to its parent's new name.
+                takesBack =
+                        (event.kind == State.END || event.body.is(Claim.FOLLOWS)) && event.tau.isOfSameTxn(lastValue);
                 serial = serial == 0 ? event.born : serial;
                 from = Tau.min(from, event.tau);
             } else if (visibility.shows(event)) {
@@ -185,9 +182,9 @@ public final class LossFinder implements StepObserver {
             newStamps.add(now);
         }
         // The time of day is not known before the first turn.
-        if (wallMs.getAsLong() > 0 && hasReaders.getAsBoolean()) {
-            newStamps.forEach(stamp -> sources.kept()
-                    .date(stamp, stamp.origin() == sources.plan().self, now, wallMs.getAsLong(), steadyMs.getAsLong()));
+        Dates.Clocks times = clocks.get();
+        if (times.wallMs() > 0 && hasReaders.getAsBoolean()) {
+            newStamps.forEach(stamp -> sources.kept().date(stamp, stamp.origin() == sources.plan().self, now, times));
         }
     }
 

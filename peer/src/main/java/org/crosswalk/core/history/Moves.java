@@ -2,6 +2,7 @@ package org.crosswalk.core.history;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.model.api.Search;
@@ -41,12 +43,11 @@ final class Moves {
         Tau txn = difference.change().at();
         PastRows past = new PastRows(sources, txn);
         Optional<Image> row = Optional.of(difference.change())
-                .filter(change -> change.after() != null && (change.before() == null || mayHaveBegun(rel, key, txn)))
+                .filter(change ->
+                        change.after() != null && (change.before() == null || mayBeOfAnotherRow(rel, key, change)))
                 .map(_ -> past.after(txn).image(rel, key))
                 .filter(image -> difference.change().before() == null
-                        || (mayHaveMoved(image, txn)
-                                && past.before(txn).image(rel, key) instanceof Image was
-                                && !isOneRow(was, image)));
+                        || (past.before(txn).image(rel, key) instanceof Image was && !isOneRow(was, image)));
         Optional<List<Value>> respelled = row.stream()
                 .flatMap(image -> image.parts().stream())
                 .flatMap(
@@ -84,24 +85,38 @@ final class Moves {
         PastRows past = new PastRows(sources, change.at());
         return change.before() != null
                 && change.after() != null
-                && mayHaveBegun(rel, key, change.at())
+                && mayBeOfAnotherRow(rel, key, change)
                 && past.before(change.at()).image(rel, key) instanceof Image was
                 && past.after(change.at()).image(rel, key) instanceof Image is
                 && !isOneRow(was, is);
     }
 
     /** Spares most updates a fold of their row's past, which is long if they are many. */
-    private boolean mayHaveBegun(Rel rel, List<Value> key, Tau txn) {
+    private boolean mayBeOfAnotherRow(Rel rel, List<Value> key, ListedChange update) {
+        boolean hasEvent = false;
         for (List<Value> spelling : sources.visibility().tables().spellings(rel, rel.key, key)) {
             Row item = sources.rows().get(rel, spelling);
-            sources.rows().reach(item, txn);
-            if (item.events.stream()
-                    .anyMatch(event ->
-                            (event.kind == State.START || event.kind == State.UNDO) && event.tau.isOfSameTxn(txn))) {
-                return true;
+            sources.rows().reach(item, update.at());
+            for (Event event : item.events) {
+                if (event.tau.isOfSameTxn(update.at())) {
+                    if (event.kind == State.START || event.kind == State.UNDO) {
+                        return true;
+                    }
+                    hasEvent = true;
+                }
             }
         }
-        return false;
+        // A row that gets the key by a filled id has no event of that.
+        return Arrays.stream(rel.key).anyMatch(column -> rel.mayBeUnknown[column])
+                && (!hasEvent || changesAName(rel, update));
+    }
+
+    private static boolean changesAName(Rel rel, ListedChange update) {
+        return update.before() instanceof List<Value> before
+                && update.after() instanceof List<Value> after
+                && rel.table.uniques().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(column -> !before.get(column).equals(after.get(column)));
     }
 
     private static boolean isOneRow(Image was, Image is) {

@@ -363,7 +363,7 @@ final class LaptopRights {
     }
 
     private static Stream<Image> versionsOf(Tau birth, Rel rel, List<Value> key, Past past) {
-        return past.versions(rel, rel.table.key(), key)
+        return past.versionsStoredAt(rel, key, birth)
                 .dropWhile(row -> !births(row).contains(birth));
     }
 

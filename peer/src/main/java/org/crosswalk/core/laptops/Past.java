@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -98,7 +99,7 @@ final class Past {
 
     /** Up to the last moment at which a row had its key, if it has had it. */
     Past whileThere(Image row) {
-        return Stream.iterate(new Moment(end.previous()), Objects::nonNull, Moment::earlier)
+        return moments()
                 .filter(moment -> new Tables(plan, moment).row(row.rel(), row.at(row.rel().key)) instanceof Image then
                         && then.life().births().has(row.life().birth()))
                 .findFirst()
@@ -121,13 +122,27 @@ final class Past {
 
     /** The answers to a question, the latest first, at each moment at which they can differ. */
     <T> Stream<T> answers(Function<Tables, List<T>> question) {
-        return Stream.iterate(new Moment(end.previous()), Objects::nonNull, Moment::earlier)
-                .flatMap(moment -> question.apply(new Tables(plan, moment)).stream());
+        return moments().flatMap(moment -> question.apply(new Tables(plan, moment)).stream());
     }
 
     /** The rows that have had these values in a key or under a UNIQUE rule. */
     Stream<Image> versions(Rel rel, List<Integer> columns, List<Value> values) {
         return answers(tables -> find(tables, rel, columns, values));
+    }
+
+    /** Likewise for the key at which the row of a birth is edited. It may show under another, as when it has followed its parent. */
+    Stream<Image> versionsStoredAt(Rel rel, List<Value> key, Tau birth) {
+        return moments().flatMap(moment -> {
+            Map<Integer, Value> corrected = moment.state(rel, key).correctedKey(rel, birth);
+            List<Value> shown = IntStream.range(0, key.size())
+                    .mapToObj(place -> corrected.getOrDefault(rel.key[place], key.get(place)))
+                    .toList();
+            return find(new Tables(plan, moment), rel, rel.table.key(), shown).stream();
+        });
+    }
+
+    private Stream<Moment> moments() {
+        return Stream.iterate(new Moment(end.previous()), Objects::nonNull, Moment::earlier);
     }
 
     /** The rows and ghosts under a change's key, and under each that a row of its birth has had, unless it meets another row. */

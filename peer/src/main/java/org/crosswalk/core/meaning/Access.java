@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,13 +70,19 @@ public final class Access {
         return List.of(values);
     }
 
-    /** The values under which an item in this state is to be found. Losers count, since they may win in a merge. */
+    /**
+     * The values under which an item in this state is to be found. Losers count, since they may win in a merge. An item is under its key's
+     * prefix even without a life, so whoever reads a prefix hears of all that happens under it.
+     */
     public List<List<Value>> entries(List<Value> key, State state) {
         if (lister != null) {
             List<Value> listed = lister.apply(state);
             return listed.isEmpty() ? List.of() : listed.stream().map(List::of).toList();
         }
         List<List<Value>> all = new ArrayList<>(1);
+        if (isPrefix()) {
+            all.add(requireNonNull(entryOf(key)));
+        }
         for (Life life : state.lives(rel)) {
             combine(Merge.of(rel, key, life), new Value[columns.length], 0, all);
         }
@@ -114,6 +122,24 @@ public final class Access {
     Value probe(int at, Value value) {
         boolean isPlain = functions.isEmpty() || functions.get(at) == null;
         return isPlain ? rel.table.columns().get(columns[at]).type().fitOrKeep(value) : Rel.comparable(value);
+    }
+
+    /** Whether it is by a part of the key, but not by none. */
+    public boolean isPrefix() {
+        return number < 0 && columns.length > 0 && columns.length < rel.key.length;
+    }
+
+    /** Whether it is a prefix, under which a table's remote speakers join only the rows that have certain constants next in their keys. */
+    public boolean isNarrowedFor(Rel reader) {
+        return isPrefix()
+                && rel.interests != null
+                && rel.interests[reader.index] instanceof Interest interest
+                && interest.isOnlyBy(columns.length);
+    }
+
+    /** Whether this is one of those constants. */
+    public boolean picksFor(Rel reader, Value next) {
+        return requireNonNull(rel.interests)[reader.index].hasConstant(columns.length, next);
     }
 
     public boolean isOfThePresent() {

@@ -1,6 +1,7 @@
 package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,8 +50,8 @@ public final class Binding {
     /** Whether only the directory counts. */
     private final boolean isUnbound;
 
-    private final Map<Value, Value> resolved = new HashMap<>();
-    private final Map<Value, List<Value>> spelled = new HashMap<>();
+    private Map<Value, Value> resolved = Map.of();
+    private Map<Value, List<Value>> spelled = Map.of();
 
     Binding(Plan plan, World world, boolean isUnbound) {
         this.plan = plan;
@@ -117,9 +118,19 @@ public final class Binding {
         if (known == null) {
             world.beginQuestion(value);
             known = world.endQuestion(follow(localAt(value, Life.NOW)));
-            resolved.put(value, known);
+            resolved = with(resolved, value, known);
         }
         return known;
+    }
+
+    /** Most instances are asked about one value, or none. */
+    private static <T> Map<Value, T> with(Map<Value, T> known, Value value, T answer) {
+        if (known.isEmpty()) {
+            return Map.of(value, answer);
+        }
+        Map<Value, T> more = known instanceof HashMap ? known : new HashMap<>(known);
+        more.put(value, answer);
+        return more;
     }
 
     private Value follow(Value start) {
@@ -230,14 +241,18 @@ public final class Binding {
         return !fill.isInsert() && shownSince(rel, id).isBefore(Tau.max(fill.age(), age));
     }
 
+    /** Since when its row has been there without a gap, under any of its keys. */
     private Tau shownSince(Rel rel, Value id) {
         Image row = new Tables(plan, world, true).row(rel, List.of(id));
         return row == null
                 ? Life.NOW
                 : row.parts().stream()
-                        .map(part -> part.life().since)
-                        .min(Tau::compareTo)
-                        .orElseThrow();
+                        .map(Image.Piece::life)
+                        .sorted(Comparator.comparing(Life::left).reversed())
+                        .reduce(
+                                Life.NOW,
+                                (since, life) -> life.left.isAtLeast(since) ? Tau.min(since, life.since) : since,
+                                Tau::min);
     }
 
     /** All values that stand for the same as this one, in a fixed order. */
@@ -250,7 +265,7 @@ public final class Binding {
         if (known == null) {
             world.beginQuestion(value);
             known = world.endQuestion(searchSpellings(meant));
-            spelled.put(meant, known);
+            spelled = with(spelled, meant, known);
         }
         return known.contains(value) ? known : State.plus(known, value);
     }
@@ -273,20 +288,27 @@ public final class Binding {
 
     public static List<Value> everBoundTo(
             Value value, java.util.function.Function<List<Value>, List<List<Value>>> index) {
-        List<Value> found = new ArrayList<>(List.of(value));
-        Set<Value> seen = new HashSet<>(found);
+        List<Value> found = new ArrayList<>(2);
+        found.add(value);
+        // Most values are offered to none, and need no set.
+        Collection<Value> seen = found;
         for (int i = 0; i < found.size(); i++) {
             Value next = found.get(i);
-            if (Unknown.isFirstOfItsCode(next) && seen.add(Unknown.CODE.like(next, 0))) {
-                found.add(Unknown.CODE.like(next, 0));
+            if (Unknown.isFirstOfItsCode(next)) {
+                addIfNew(Unknown.CODE.like(next, 0), found, seen);
             }
             for (List<Value> key : Unknown.CODE.is(next) ? List.<List<Value>>of() : index.apply(List.of(next))) {
-                if (seen.add(key.getFirst())) {
-                    found.add(key.getFirst());
-                }
+                seen = seen instanceof Set ? seen : new HashSet<>(found);
+                addIfNew(key.getFirst(), found, seen);
             }
         }
         return found;
+    }
+
+    private static void addIfNew(Value value, List<Value> found, Collection<Value> seen) {
+        if (seen instanceof Set ? seen.add(value) : !seen.contains(value)) {
+            found.add(value);
+        }
     }
 
     /** The own fills of an item, if {@link Directory} has found that they have lost their row. */

@@ -136,7 +136,7 @@ public record Cell(
     }
 
     /** See {@link #tombstone}. */
-    boolean isTombstone() {
+    public boolean isTombstone() {
         return kind == Kind.ENTERED && content instanceof Value.Null;
     }
 

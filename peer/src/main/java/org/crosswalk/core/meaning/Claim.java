@@ -58,15 +58,19 @@ public record Claim(
     static final int DISPLACED = 256;
     /** In an own delete: its author saw only the own row, so one that another peer has entered under that key stays. */
     public static final int OWN_ROW_ALONE = 512;
+    /** Beside that flag: the row goes on under another key. Children that its author has not seen do not keep it under this one. */
+    public static final int RENAMED = 16384;
     /** In a patch: it is a {@link KeptCorrection}. */
     public static final int KEPT = 1024;
     /** In a patch: it has the present names of its row's parents. See {@link Referents}. */
-    static final int FOLLOWS = 8192;
+    public static final int FOLLOWS = 8192;
 
     /** In a binding: it has only looked up a name that was claimed for the first time. It is never held, since whoever claims that name next would find the same. */
     static final int LOOKED_UP = 4096;
     /** In an empty patch: readers still saw its row, whose end was held, when this edition came. So its new mappings give that row with this flag, and end it. */
     public static final int STILL_SEEN = 2048;
+    /** In an empty patch for a row that has left: it goes on under another key, where its late corrections count. */
+    static final int GOES_ON = 65536;
 
     /** The value of a support whose row inherits no children from one that its transaction ends. A transaction that keeps such children only replaces their parent. */
     public static final Value NEWCOMER = new Value.Text("n");

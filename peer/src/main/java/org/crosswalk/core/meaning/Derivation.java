@@ -31,7 +31,7 @@ record Derivation(
     /** The same for all that this head says for this anchor, under whatever key. */
     int line() {
         return Long.hashCode(mix(
-                mix(target.id, witness.part().life().birth.hash()),
+                mix(target.id, birthOfAnchor(target, witness).hash()),
                 target.anchor == match.join().start ? 0 : witness.part().key().hashCode()));
     }
 
@@ -42,13 +42,33 @@ record Derivation(
                         .map(row -> row.life().birth)
                         .max(Tau::compareTo)
                         .orElseThrow()
-                : witness.part().life().birth;
+                : birthOfAnchor(target, witness);
+    }
+
+    /** Whether a support of its anchor is of the entry that speaks. */
+    boolean speaksFor(Statement support) {
+        return birthOfAnchor(target, new Image.Witness(witness.part(), support)).equals(birthOfAnchor(target, witness));
+    }
+
+    /** Only a copy tells the entries of its source apart. */
+    static Tau birthOfAnchor(Target target, Image.Witness witness) {
+        Life life = witness.part().life();
+        return target.canMove && !target.isCounted ? life.birthOf(witness.statement()) : life.birth;
     }
 
     /** A cell's values. A child reads its parent's face first. */
     List<Cell> read(Spot spot) {
         Image row = match.rows()[spot.atom()];
         int position = row.rel().keyPlace[spot.column()];
+        if (spot.atom() == target.anchor
+                && row.witnesses().size() > 1
+                && (position >= 0 || row.rel().isName(spot.column()))
+                && isOnlyAnotherEntrys(row.winner(spot.column()), spot.column())) {
+            return List.of(
+                    witness.claim().cell(spot.column()) instanceof Cell own
+                            ? own.before(null)
+                            : witness.claim().support().asKey(witness.part().key(), position));
+        }
         if (spot.atom() == target.anchor
                 && position >= 0
                 && !witness.is(row.witnesses().get(0))) {
@@ -68,6 +88,15 @@ record Derivation(
             row = cells.getFirst().isCorrection() && alone.winner(spot.column()).isInsert() ? alone : row;
             cells = alone.cells().get(spot.column());
         }
+        if (spot.atom() == target.anchor
+                && cells.size() > 1
+                && row.rel().isName(spot.column())
+                && witness.claim().cell(spot.column()) instanceof Cell own
+                && witness.part().life().entries().size() > 1
+                && cells.getFirst().isInsert()
+                && own.value().equals(cells.getFirst().value())) {
+            return List.of(own.before(null));
+        }
         // A name is read like a key: whoever repeats it changes nothing in what the row gives.
         if (cells.size() > 1
                 && (row.rel().isName(spot.column())
@@ -78,6 +107,76 @@ record Derivation(
         return cells.getFirst().taint().isEmpty() || !row.rel().isName(spot.column())
                 ? cells
                 : leastTaintedFirst(cells);
+    }
+
+    /**
+     * A cell's values without those that other peers have given to their own entries of the row. Those go with their entries, so each has its own when
+     * they part. Null if the row has no such entries, or too many for each to speak. A limited laptop gets no value that has lost.
+     */
+    @Nullable
+    List<Cell> lessOtherEntries(Spot spot, List<Cell> values) {
+        Image row = row(spot.atom());
+        if (row.witnesses().size() == 1
+                || spot.atom() != target.anchor
+                || !target.canMove
+                || target.isCounted
+                || speaker.plan.unmetRights.isLimited(target.peer)
+                || ghost != null
+                || !witness.statement().isEntry()) {
+            return null;
+        }
+        List<Image.Witness> others = State.minus(
+                row.witnesses(),
+                other -> !other.statement().isEntry()
+                        || other.claim().root().origin()
+                                == witness.claim().root().origin()
+                        || birthOfAnchor(target, other).equals(birth()));
+        if (others.isEmpty()
+                || others.stream()
+                                .map(other -> birthOfAnchor(target, other))
+                                .distinct()
+                                .count()
+                        >= Claimant.MOST_ENTRIES) {
+            return null;
+        }
+        List<Cell> own = State.minus(
+                values,
+                cell -> !cell.isCorrection()
+                        && cell.kind().compareTo(Cell.Kind.DEFAULT) > 0
+                        && others.stream()
+                                .anyMatch(other -> other.claim().root().origin()
+                                        == cell.author().origin()));
+        // A correction that had lost before this entry was made was never its value.
+        own = State.minus(
+                own,
+                cell -> cell.isCorrection()
+                        && !cell.equals(values.getFirst())
+                        && cell.age().isBefore(witness.claim().root()));
+        Cell exists = witness.claim().support();
+        return !own.isEmpty()
+                ? own
+                : List.of(exists.with(Value.NULL, Cell.Kind.NULL)
+                        .by(Route.of(row.rel().place(spot.column())), exists.taint())
+                        .referringTo(Stamps.NONE));
+    }
+
+    /** Whether an edit has only brought another entry to this one's name. It is then none of this one, and must not go to its home. */
+    private boolean isOnlyAnotherEntrys(Cell name, int column) {
+        Life life = witness.part().life();
+        if (name.isInsert()
+                || (row(target.anchor).rel().keyPlace[column] < 0
+                        && witness.claim().cell(column) == null)) {
+            return false;
+        }
+        List<Tau> bringers = row(target.anchor).witnesses().stream()
+                .filter(other -> other.claim().cell(column) instanceof Cell said
+                        && said.age().equals(name.age())
+                        && (other.part().equals(witness.part()) || said.namesItsParent()))
+                .map(other -> other.part().life().birthOf(other.statement()))
+                .toList();
+        return !bringers.isEmpty()
+                && !bringers.contains(life.birthOf(witness.statement()))
+                && (name.namesItsParent() || !(witness.claim().is(Claim.MOVED) && life.since.equals(name.age())));
     }
 
     /** A name that several peers have entered needs none of them in particular. */
@@ -115,7 +214,7 @@ record Derivation(
                 .toList();
         return !corrected.isEmpty()
                 && corrected.stream()
-                        .noneMatch(life -> life.birth.equals(witness.claim().birth()));
+                        .noneMatch(life -> life.entries().has(witness.claim().birth()));
     }
 
     /** The value that counts in a cell: a loser if one is put in its place, else the winner. */
@@ -139,7 +238,7 @@ record Derivation(
         }
         return new Home(
                 target.rule.tables[atom],
-                part.life().birth,
+                atom == target.anchor ? birthOfAnchor(target, witness) : part.life().birth,
                 isOpen ? key : speaker.plan.seal.close(key),
                 true,
                 atom == target.anchor

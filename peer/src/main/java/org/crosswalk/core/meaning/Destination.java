@@ -68,6 +68,10 @@ final class Destination {
                 && !hasBeenMovedAtHome()) {
             speaker.stop(rule);
         }
+        if (kind == Kind.SUPPORT && NamedParent.entryAt(derivation, key) instanceof Home entry) {
+            home = entry;
+            kind = Kind.RETURN;
+        }
         return kind == Kind.SUPPORT
                 ? new Address(key, derivation.birth())
                 : home == null ? null : new Address(home.key(), home.birth());
@@ -84,10 +88,19 @@ final class Destination {
                 && home.canMove()
                 && !target.gathers
                 && Derivation.hasBeenThere(target, witness)
-                && target.identity.stream().anyMatch(this::isCorrectedKey)
+                && hasCorrectedKey()
                 && (home.birth().origin() == target.peer
                         || target.identity.stream()
                                 .anyMatch(column -> isCorrectedInTheRow(column) || isRenamedHere(column)));
+    }
+
+    private boolean hasCorrectedKey() {
+        for (int column : target.identity) {
+            if (isCorrectedKey(column)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isRenamedHere(int column) {
@@ -228,6 +241,7 @@ final class Destination {
             Claim claim = witness.part().life().statements.get(i).claim();
             Cell said = claim.cell(spot.column());
             if (said != null
+                    && derivation.speaksFor(witness.part().life().statements.get(i))
                     && Home.in(claim.homes(), target.table) instanceof Home theirs
                     && (strongest == null
                             || derivation.row(spot.atom()).rel().trust.compareStrength(said, strongest) < 0)) {

@@ -76,6 +76,31 @@ public record Image(Rel rel, List<Piece> parts, List<Witness> witnesses, List<Li
         return births;
     }
 
+    /** The birth by which an edit names it in one of its parts. The oldest of a ghost may be that of an entry which has parted from it since. */
+    public Tau entryIn(Piece part) {
+        Stamps shared = life().entries().only(part.life.births::has);
+        return shared.size() == 0 || life().entries().has(part.life.birth) ? part.life.birth : shared.get(0);
+    }
+
+    /** Whether nobody has entered it, and it is only made from other rows. */
+    public boolean isGathered() {
+        return witnesses.stream().noneMatch(witness -> witness.statement.isEntry());
+    }
+
+    /** Whether it was entered here, and by another peer too. */
+    public boolean isShared() {
+        return own() instanceof Piece own
+                && witnesses.stream()
+                        .anyMatch(other -> other.statement.isEntry()
+                                && !other.statement.isOwn()
+                                && !other.part.life.birthOf(other.statement).equals(own.life.ownBirth()));
+    }
+
+    /** The births that a reference which is written here notes. An author who has entered the row means the own entry. */
+    public Stamps birthsToNote() {
+        return isShared() && own() instanceof Piece own ? Stamps.of(own.life.ownBirth()) : births();
+    }
+
     /** Whether a reference names this row as its parent. */
     public boolean isParentOf(Cell reference) {
         return Referents.isOf(this, reference.parent());

@@ -89,11 +89,20 @@ final class Inheritance {
                         childs.under(answer.route()),
                         Tau.NONE,
                         Stamps.NONE,
-                        answer.parents(),
+                        spellsTheReference(spot, choice) ? choice.parents() : answer.parents(),
                         null),
                 answer,
                 isEcho || isStated,
                 isStated && !isEcho);
+    }
+
+    /** Whether it is a UNIQUE value of the parent that the reference names, in a table for which no mapping invents ids. */
+    private boolean spellsTheReference(Spot spot, Cell choice) {
+        Image parent = match.rows()[spot.atom()];
+        return parent.rel().naming == null
+                && parent.isParentOf(choice)
+                && !parent.rel().isReference[spot.column()]
+                && parent.rel().table.uniques().stream().anyMatch(unique -> unique.contains(spot.column()));
     }
 
     /** What the child at home has itself said of this cell of its parent. If the parent's members agree, it is what they all say. */

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.model.value.Tau;
@@ -19,7 +18,7 @@ final class Lapses {
     private final Speaker speaker;
 
     /** The cells that it had sent a correction to and that no present match has led to, each with when its last match ended. */
-    private final Map<Long, Tau> unreached = new HashMap<>(0);
+    private Map<Long, Tau> unreached = Map.of();
 
     private final List<Said.Lapse> recalled = new ArrayList<>(0);
     private @Nullable Tau moment;
@@ -30,11 +29,14 @@ final class Lapses {
             for (int c = 0; given.isReturn() && c < given.claim().cells().length; c++) {
                 if (given.claim().cell(c) instanceof Cell cell && cell.isCorrection()) {
                     Address row = new Address(given.row(), given.claim().birth());
+                    unreached = unreached.isEmpty() ? new HashMap<>() : unreached;
                     unreached.put(hash(speaker.plan.wiring.tableOf(given.head()), row, c), speaker.txn);
                 }
             }
         }
-        known.forEach(lapse -> unreached.replace(lapse.cell(), lapse.ended()));
+        if (!unreached.isEmpty()) {
+            known.forEach(lapse -> unreached.replace(lapse.cell(), lapse.ended()));
+        }
     }
 
     private static long hash(int table, Address row, int column) {
@@ -62,7 +64,7 @@ final class Lapses {
 
     /** To be called once all present matches have spoken. */
     void recall() {
-        for (Tau ended : unreached.isEmpty() ? Set.<Tau>of() : new TreeSet<>(unreached.values())) {
+        for (Tau ended : unreached.isEmpty() ? List.<Tau>of() : List.copyOf(new TreeSet<>(unreached.values()))) {
             moment = ended;
             new Ghosts(speaker).speakAsBefore(ended);
         }

@@ -44,6 +44,8 @@ public final class Life {
     boolean isRekeyed;
     /** A later correction has given it its stored key again. */
     boolean isBackFromACorrectedKey;
+    /** Several peers have entered it, and an entry has been under another key. */
+    boolean mayHaveRejoined;
     /** Those that it began with. */
     List<Home> homes = List.of();
 
@@ -67,6 +69,29 @@ public final class Life {
         return statements.stream().map(support -> support.claim().entered()).reduce(Tau.NONE, Tau::max);
     }
 
+    /** When the last of its supports got this key. */
+    public Tau lastCame() {
+        return statements.stream()
+                .map(support -> support.claim().support().age())
+                .reduce(Tau.NONE, Tau::max);
+    }
+
+    /** Whether whatever supports it beside own inserts is only gathered. */
+    boolean hasNoOtherEntry() {
+        return statements.stream().allMatch(support -> support.isOwn() || !support.isEntry());
+    }
+
+    /** Whether this birth is that of an own insert, and no other insert goes by it. */
+    boolean isOwnAlone(Tau entry) {
+        List<Statement> alike =
+                State.minus(statements, other -> !other.claim().birth().equals(entry));
+        return alike.stream()
+                .anyMatch(own -> own.isOwn()
+                        && alike.stream()
+                                .allMatch(other ->
+                                        other.claim().root().equals(own.claim().root())));
+    }
+
     /** Whether it was entered here, and no other insert supports it. */
     public boolean isOnlyOwn() {
         return statements.stream()
@@ -76,14 +101,84 @@ public final class Life {
                                         other.claim().root().equals(own.claim().root())));
     }
 
+    /** The birth by which other peers know one of its supports. Of several entries each keeps its own, so that they can part again. */
+    public Tau birthOf(Statement support) {
+        for (int i = 0;
+                support.claim().birth().origin() != birth.origin() && support.isEntry() && i < statements.size();
+                i++) {
+            if (statements.get(i).isEntry() && statements.get(i).claim().birth().equals(birth)) {
+                return support.claim().birth();
+            }
+        }
+        return birth;
+    }
+
+    /** Whether its birth is that of an entry, and not of a row that it was gathered from. */
+    boolean isEntered() {
+        return statements.stream()
+                .anyMatch(
+                        support -> support.isEntry() && support.claim().birth().equals(birth));
+    }
+
+    /** The births by which other peers know it. */
+    public Stamps entries() {
+        return statements.stream().map(support -> Stamps.of(birthOf(support))).reduce(Stamps.NONE, Stamps::with);
+    }
+
+    /** What it would have been with only some of its births, and as the first of these entries. */
+    Life only(Stamps some, Stamps entries) {
+        if (some.equals(births) && entries.has(birth)) {
+            return this;
+        }
+        Life part = new Life();
+        part.births = some;
+        part.birth = entries.has(birth) ? birth : entries.get(0);
+        part.since = since;
+        part.left = left;
+        part.isDead = isDead;
+        part.arrivals = arrivals;
+        part.departures = departures;
+        part.statements = State.minus(statements, support -> !support.isOf(some));
+        part.homes = homes;
+        part.route = route;
+        return part;
+    }
+
+    /** The first own support, and the entries of other peers. */
+    List<Statement> entriesBesideOwn() {
+        Statement own = statements.stream().filter(Statement::isOwn).findFirst().orElseThrow();
+        return State.minus(
+                statements,
+                other -> !other.equals(own)
+                        && (other.isOwn() || !other.isEntry() || birthOf(other).equals(birthOf(own))));
+    }
+
+    /** That of the entry which was made here, if there is one. */
+    public Tau ownBirth() {
+        return statements.stream()
+                .filter(Statement::isOwn)
+                .findFirst()
+                .map(this::birthOf)
+                .orElse(birth);
+    }
+
     /** See {@link Claim#identity}. */
     public Value identity() {
+        return identityOf(birth);
+    }
+
+    /** See {@link #ownBirth}. */
+    public Value ownIdentity() {
+        return identityOf(ownBirth());
+    }
+
+    private Value identityOf(Tau entry) {
         for (int i = 0; i < statements.size(); i++) {
-            if (statements.get(i).claim().birth().equals(birth)) {
+            if (statements.get(i).claim().birth().equals(entry)) {
                 return statements.get(i).claim().identity();
             }
         }
-        return Rel.entryOfBirth(birth);
+        return Rel.entryOfBirth(entry);
     }
 
     /** Whether the two are one row, perhaps under two keys. */
@@ -123,7 +218,9 @@ public final class Life {
 
     /** An own row that has come back may have done so from another key, by an undo. */
     boolean isMoved(Statement support) {
-        return support.claim().is(Claim.MOVED) || isBackFromACorrectedKey || (support.isOwn() && arrivals.size() > 0);
+        return support.claim().is(Claim.MOVED)
+                || isBackFromACorrectedKey
+                || (support.isOwn() && (arrivals.size() > 0 || mayHaveRejoined));
     }
 
     /** Only then does it matter to a child which of the counted statements is its own. A name is never in dispute. */
@@ -177,6 +274,7 @@ public final class Life {
                         && rel.mayBeUnknown[rel.key[0]]
                         && isEdited() != other.isEdited())
                 || isRekeyed != other.isRekeyed
+                || mayHaveRejoined != other.mayHaveRejoined
                 || isBackFromACorrectedKey != other.isBackFromACorrectedKey
                 || (isRekeyed
                         && !(patches.equals(other.patches)

@@ -4,6 +4,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.crosswalk.core.store.StoredText;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
@@ -113,9 +114,13 @@ final class Merge {
                 hear(rel, said, cells);
             }
             for (Mark mark : part.life().marks) {
-                if (mark.column() == column && !isCleared(column, mark.stamp(), parts)) {
+                if (mark.column() == column
+                        && !isCleared(column, mark.stamp(), parts)
+                        && !isOfAnEarlierStay(mark, part.life())) {
                     typed.add(
-                            rel.isName(column) && wasLeft(mark, parts, witnesses)
+                            rel.isName(column)
+                                            && (wasLeft(mark, parts, witnesses)
+                                                    || wasRenamedSince(mark, parts, witnesses))
                                     ? mark.cell().replaced().seeingOnly(Tau.NONE)
                                     : mark.cell());
                 }
@@ -127,6 +132,9 @@ final class Merge {
                         cell.age().equals(tombstone.age()) && cell.route().covers(tombstone.route()));
                 i = -1;
             }
+        }
+        if (parts.size() > 1 && rel.isName(column) && typed.isEmpty() && areEchoesOfUndone(rel, cells)) {
+            hear(rel, nameBefore(parts, column), cells);
         }
         if (typed.size() == 1 && cells.isEmpty()) {
             cells.add(typed.get(0));
@@ -156,6 +164,34 @@ final class Merge {
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
     }
 
+    /** Whether a name that this peer has given and taken back is all that its sources say, until they hear of that. */
+    private static boolean areEchoesOfUndone(Rel rel, List<Cell> names) {
+        return names.stream().allMatch(name -> name.route().isCopy)
+                && names.stream()
+                        .anyMatch(name -> name.verb() == Cell.Verb.CORRECTION
+                                && name.author().origin() == rel.peer);
+    }
+
+    /** The last that they gave of their own accord, or null. */
+    private static @Nullable Cell nameBefore(List<Image.Piece> parts, int column) {
+        return parts.stream()
+                .map(Image.Piece::life)
+                .filter(life -> !life.isLive())
+                .sorted(Comparator.comparing(Life::left).reversed())
+                .flatMap(life -> life.statements.stream())
+                .flatMap(support -> Stream.ofNullable(support.claim().cell(column)))
+                .filter(name -> !name.route().isCopy)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** An own row that comes back to a corrected key brings its stored values, which are later than what was typed here for its readers. */
+    private static boolean isOfAnEarlierStay(Mark mark, Life life) {
+        return mark.cell().verb() == Cell.Verb.UPDATE
+                && mark.stamp().isBefore(life.since)
+                && life.statements.getFirst().isOwnUnderACorrectedKey();
+    }
+
     /** Whoever has done that has entered the row's name anew. */
     private static boolean wasTakenOver(Life part, Life row) {
         return part.birth.isBefore(row.birth) && part.isSameRow(row);
@@ -173,9 +209,25 @@ final class Merge {
                                 && witnesses.stream()
                                         .allMatch(now -> now.claim().cell(name.column()) instanceof Cell stated
                                                 && stated.isInsert()
+                                                && (stated.needs().size() == 0
+                                                        || stated.needs().last().isAtLeast(name.stamp()))
                                                 && stated.value().isReal()
                                                 && !now.statement().isOwn()
                                                 && !stated.value().equals(followed.value())));
+    }
+
+    /** Likewise if the source has not followed it. What the name needs says when it was given. */
+    private static boolean wasRenamedSince(Mark name, List<Image.Piece> parts, List<Image.Witness> witnesses) {
+        return parts.size() > 1
+                && name.cell().isCorrection()
+                && witnesses.stream()
+                        .allMatch(now -> !now.statement().isOwn()
+                                && now.claim().birth().equals(name.birth())
+                                && now.claim().cell(name.column()) instanceof Cell stated
+                                && stated.isInsert()
+                                && stated.value().isReal()
+                                && stated.age().isBefore(name.stamp())
+                                && stated.needs().last().isAfter(name.stamp()));
     }
 
     /** A NULL under a key that the row has left is for the row that neighbours still have there, if there is one. */

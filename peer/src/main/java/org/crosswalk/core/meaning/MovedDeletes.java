@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +51,10 @@ final class MovedDeletes {
                     && ghost.entered().isSome()
                     && !ghost.isHidden
                     && item.txn.equals(speaker.txn)) {
-                List<Image.Piece> heirs = heirs(speaker, ghost);
+                List<Image.Piece> heirs =
+                        State.minus(heirs(speaker, ghost), heir -> hasLeftADeletedParent(speaker, heir, delete));
                 if (rel.hasOneRowForABirth || !delete.isOwn() || isAlone(heirs, ghost, speaker.txn)) {
-                    heirs.forEach(heir -> speaker.erase(event(speaker, item, heir.key(), delete)));
+                    heirs.forEach(heir -> speaker.erase(event(speaker, item, heir, delete)));
                 }
             }
         }
@@ -82,6 +84,34 @@ final class MovedDeletes {
                         .anyMatch(other -> other.life().birth.isAfter(ghost.birth));
     }
 
+    /** Whether the row was deleted with a parent, and has been given to another. */
+    private static boolean hasLeftADeletedParent(Speaker speaker, Image.Piece heir, Erasure delete) {
+        Rel rel = speaker.rel;
+        Tables now = speaker.tables;
+        for (Table.ForeignKey reference : rel.table.foreignKeys()) {
+            Access parents = speaker.plan.rel(reference.parent()).access(reference.parentColumns());
+            if (rel.table.key().containsAll(reference.columns())) {
+                List<Image> present = now.find(parents, referredTo(parents, reference, rel, heir.key()));
+                for (Image former :
+                        now.before(delete.stamp()).find(parents, referredTo(parents, reference, rel, speaker.key))) {
+                    if (now.current(former) instanceof Image ghost
+                            && ghost.life().isDeleted
+                            && present.stream().anyMatch(parent -> !Sameness.shareABirth(parent, former))) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private static List<Value> referredTo(Access parents, Table.ForeignKey reference, Rel rel, List<Value> key) {
+        return IntStream.of(parents.columns())
+                .map(column -> reference.columns().get(reference.parentColumns().indexOf(column)))
+                .mapToObj(column -> key.get(rel.keyPlace[column]))
+                .toList();
+    }
+
     /** Where one insert can give several rows: whether just one has come, as the ghost's support went. */
     private static boolean isAlone(List<Image.Piece> heirs, Life ghost, Tau txn) {
         return heirs.size() == 1
@@ -97,9 +127,11 @@ final class MovedDeletes {
                 .forEach(key -> KeyedEdit.send(speaker, speaker.rel, key, State.UNDO, body));
     }
 
-    /** A delete of this transaction counts as typed under the new key, and goes on from there. An earlier one has gone on already. */
-    private static Given event(Speaker speaker, State item, List<Value> key, Erasure delete) {
-        boolean isLate = delete.isOwn() && delete.stamp().equals(speaker.txn);
+    /** A delete of this transaction counts as typed under the new key, and goes on from there. One that came before the move has gone on already. */
+    private static Given event(Speaker speaker, State item, Image.Piece heir, Erasure delete) {
+        boolean isLate = delete.isOwn()
+                && delete.stamp().equals(speaker.txn)
+                && heir.life().since.isBefore(speaker.txn);
         Tau saw = item.passing.stream()
                 .filter(passing -> passing.column() == Erasure.ROW)
                 .map(Erasure::until)
@@ -126,7 +158,7 @@ final class MovedDeletes {
         return new Given(
                 speaker.plan.self,
                 Plan.SCOUT,
-                key,
+                heir.key(),
                 List.of(new Value.Int(speaker.rel.index), Value.NULL),
                 State.ERASE,
                 delete.isOwn() ? KeyedEdit.SOURCE : speaker.source(0),

@@ -1,12 +1,14 @@
 package org.crosswalk.core.meaning;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.crosswalk.core.program.Cover;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A head that only names a parent, which another mapping states. It never supports that row, updates it or erases it, so no child sends a second copy of
@@ -19,7 +21,9 @@ final class NamedParent {
 
     /** Whether a mapping runs that is to state the row of this head. */
     static boolean isCovered(Speaker speaker, Target target) {
-        return !target.covers.isEmpty() && target.covers.stream().anyMatch(cover -> speaker.rules.runs(cover.rule()));
+        return target.isBare
+                && !target.covers.isEmpty()
+                && target.covers.stream().anyMatch(cover -> speaker.rules.runs(cover.rule()));
     }
 
     /** Whether one of those has that row to speak of. */
@@ -32,14 +36,9 @@ final class NamedParent {
 
     /** A parent that has left has said so. One that was never here, is hidden here or is distrusted somewhere leaves it to its children. */
     private static boolean speaksForItself(Tables tables, Match match, Cover.Parent parent) {
-        Table.ForeignKey reference = parent.reference();
-        Rel rel = tables.plan.rel(reference.parent());
-        Access access = rel.access(reference.parentColumns());
-        List<Value> values = Arrays.stream(access.columns())
-                .mapToObj(column -> match.rows()[parent.atom()]
-                        .values()[
-                        reference.columns().get(reference.parentColumns().indexOf(column))])
-                .toList();
+        Access access = access(tables, parent);
+        Rel rel = access.rel();
+        List<Value> values = nameIn(match, parent, access);
         List<Image> rows = tables.find(access, values);
         if (!rows.isEmpty()) {
             return rows.getFirst().support().support().taint().isEmpty();
@@ -50,6 +49,58 @@ final class NamedParent {
                         .findFirst()
                         .filter(ghost -> !ghost.life().isHidden)
                         .isPresent();
+    }
+
+    private static Access access(Tables tables, Cover.Parent parent) {
+        return tables.plan
+                .rel(parent.reference().parent())
+                .access(parent.reference().parentColumns());
+    }
+
+    private static List<Value> nameIn(Match match, Cover.Parent parent, Access access) {
+        Table.ForeignKey reference = parent.reference();
+        return Arrays.stream(access.columns())
+                .mapToObj(column -> match.rows()[parent.atom()]
+                        .values()[
+                        reference.columns().get(reference.parentColumns().indexOf(column))])
+                .toList();
+    }
+
+    /**
+     * The row that a head would gather from a child, if the child's parent here has come from that row, or another mapping states it there. Else null. The
+     * child's values then only update it. As a support they would keep it under a name that it has given up.
+     */
+    static @Nullable Home entryAt(Derivation child, List<Value> key) {
+        Target target = child.target();
+        if (!(target.namesake instanceof Cover.Parent parent)) {
+            return null;
+        }
+        Access access = access(child.tables(), parent);
+        for (Image row : child.tables().find(access, nameIn(child.match(), parent, access))) {
+            if (entryOf(row, child.match(), parent) instanceof Image.Witness entry) {
+                boolean isFromThere = Derivation.hasBeenThere(target, entry);
+                if (isFromThere && !target.isBare) {
+                    return Home.in(entry.claim().homes(), target.table);
+                } else if (isFromThere
+                        || target.covers.stream()
+                                .anyMatch(cover -> child.speaker().rules.runs(cover.rule()))) {
+                    return new Home(target.table, entry.part().life().birthOf(entry.statement()), key, true);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** If possible, one that the child was written for. */
+    private static Image.@Nullable Witness entryOf(Image row, Match match, Cover.Parent parent) {
+        Stamps meant = match.rows()[parent.atom()]
+                .winner(parent.reference().columns().getFirst())
+                .parent();
+        return row.witnesses().stream()
+                .filter(witness -> witness.statement().isEntry()
+                        && witness.claim().support().taint().isEmpty())
+                .min(Comparator.comparing(witness -> !witness.statement().isOf(meant)))
+                .orElse(null);
     }
 
     /** All children ask alike, and are counted. */

@@ -50,7 +50,7 @@ final class News {
         }
         for (Target.Formula formula : target.formulas) {
             if (formula != null && formula.place() != target.place()) {
-                Address row = isReturn ? destination.homeOf(formula, to) : to;
+                Address row = isReturn ? asMeant(formula, destination.homeOf(formula, to)) : to;
                 formerHomes(row).forEach(former -> speaker.lapses.reach(target, former, formula.column()));
                 if (speaker.lapses.reach(target, row, formula.column())) {
                     send(formula, row);
@@ -67,6 +67,32 @@ final class News {
             passKeyOn(to);
         }
         return said;
+    }
+
+    /** While the end of an exam is stuck, a resit under its key is one row with it here. A correction is still for the one that its author saw. */
+    private Address asMeant(Target.Formula formula, Address home) {
+        Spot spot = formula.owners().getFirst();
+        List<Statement> supports = witness.part().life().statements;
+        if (supports.size() < 2 || spot.atom() != target.anchor) {
+            return home;
+        }
+        Cell correction = derivation.read(spot).getFirst();
+        Tau unseen = home.birth().txn();
+        if (!correction.isCorrection()
+                || correction.route().size() > 1
+                || !correction.saw().isBefore(unseen)) {
+            return home;
+        }
+        return supports.stream()
+                .map(Statement::claim)
+                .filter(seen -> seen.latest().isSome()
+                        && seen.root().origin() == unseen.origin()
+                        && seen.root().isAtMost(correction.saw()))
+                .map(seen -> Home.in(seen.homes(), target.table) instanceof Home theirs
+                        ? new Address(theirs.key(), theirs.birth())
+                        : new Address(home.key(), seen.birth()))
+                .findFirst()
+                .orElse(home);
     }
 
     private boolean passesKeysOn() {
@@ -240,7 +266,17 @@ final class News {
     private boolean followsAnOwnRename(Cell key, Target.Formula formula) {
         return key.author().origin() == speaker.plan.self
                 && witness.claim().root().origin() != speaker.plan.self
-                && followsARename(key, formula);
+                && (key.verb() == Cell.Verb.CORRECTION ? isOfAGatheredParent(formula) : followsARename(key, formula));
+    }
+
+    /** No reference names such a parent, so its children's keys must take its new name all the way home. */
+    private boolean isOfAGatheredParent(Target.Formula formula) {
+        Spot from = formula.owners().getFirst();
+        Image parent = derivation.row(from.atom());
+        return from.atom() != target.anchor
+                && parent.rel().isName(from.column())
+                && parent.winner(from.column()).isCorrection()
+                && parent.isGathered();
     }
 
     private boolean isName(Target.Formula formula) {
@@ -254,9 +290,8 @@ final class News {
     private boolean repeatsName(Cell cell, Target.Formula formula) {
         return cell.isInsert()
                 && target.identity.contains(formula.column())
-                && (Derivation.hasBeenThere(target, witness)
-                        ? formula.reads().stream().allMatch(this::isAsItCame)
-                        : derivation.row(target.anchor).parts().size() > 1);
+                && (!Derivation.hasBeenThere(target, witness)
+                        || formula.reads().stream().allMatch(this::isAsItCame));
     }
 
     private boolean isAsItCame(Spot spot) {

@@ -14,30 +14,49 @@ final class OtherRoutes {
     private OtherRoutes() {}
 
     static boolean mayBeIn(Rel rel, State item) {
-        return item.hasLostARoute && rel.hasOneRowForABirth;
+        return rel.hasOneRowForABirth
+                && rel.isParent
+                && (item.hasLostARoute
+                        || (item.wasRenamed
+                                && item.inputs.stream().anyMatch(input -> isRenumbered(rel, input.claim()))));
+    }
+
+    /** Another relay may give it yet another number. */
+    private static boolean isRenumbered(Rel rel, Claim support) {
+        return support.exists()
+                && Arrays.stream(rel.naming != null ? rel.naming : rel.key)
+                        .anyMatch(column -> support.cell(column) instanceof Cell name && isNewNumber(name));
+    }
+
+    private static boolean isNewNumber(Cell name) {
+        return name.verb() == Cell.Verb.CORRECTION && !name.route().isCopy;
     }
 
     static void speak(Speaker speaker) {
         Rel rel = speaker.rel;
         World world = speaker.tables.world;
         State item = world.sibling(rel, speaker.key);
-        for (Life copy : mayBeIn(rel, item) ? item.lives(rel) : List.<Life>of()) {
-            if ((copy.isLive() || copy.isRekeyed)
-                    && copy.statements.stream()
-                            .allMatch(support -> Sameness.isCopyOf(support.claim(), copy.birth)
-                                    && !support.claim().is(Claim.REKEYED))) {
-                Cell[] name = correctedName(speaker, copy.birth);
-                if (Arrays.stream(name).anyMatch(Objects::nonNull)) {
-                    speaker.give(new Given(
-                            speaker.plan.self,
-                            Plan.SCOUT,
-                            speaker.key,
-                            List.of(new Value.Int(rel.index), Value.NULL),
-                            0,
-                            speaker.source(copy.birth.next().hash()),
-                            Claim.patch(copy.birth, 0, name)));
-                }
-            }
+        for (Life copy : mayBeIn(rel, item) ? Lives.asWritten(item, rel) : List.<Life>of()) {
+            copy.entries().stream()
+                    .filter(birth -> copy.statements.stream()
+                            .filter(support -> copy.birthOf(support).equals(birth))
+                            .allMatch(support -> Sameness.isCopyOf(support.claim(), birth)
+                                    && !support.claim().is(Claim.REKEYED)))
+                    .forEach(birth -> rename(speaker, birth));
+        }
+    }
+
+    private static void rename(Speaker speaker, Tau birth) {
+        Cell[] name = correctedName(speaker, birth);
+        if (Arrays.stream(name).anyMatch(Objects::nonNull)) {
+            speaker.give(new Given(
+                    speaker.plan.self,
+                    Plan.SCOUT,
+                    speaker.key,
+                    List.of(new Value.Int(speaker.rel.index), Value.NULL),
+                    0,
+                    speaker.source(birth.next().hash()),
+                    Claim.patch(birth, 0, name)));
         }
     }
 
@@ -54,8 +73,7 @@ final class OtherRoutes {
                     if (claim.birth().equals(birth)
                             && !claim.is(Claim.REKEYED)
                             && claim.cell(column) instanceof Cell cell
-                            && cell.verb() == Cell.Verb.CORRECTION
-                            && !cell.route().isCopy
+                            && isNewNumber(cell)
                             && (name[column] == null || isBefore(name[column], cell))) {
                         name[column] = cell.before(null);
                     }

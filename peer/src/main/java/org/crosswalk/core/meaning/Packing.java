@@ -2,6 +2,7 @@ package org.crosswalk.core.meaning;
 
 import static java.util.Objects.checkIndex;
 
+import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.core.program.Taint;
 import org.crosswalk.core.store.Decoder;
@@ -17,6 +18,11 @@ public final class Packing {
     private static final Cell.Kind[] KINDS = Cell.Kind.values();
     private static final Cell.Verb[] VERBS = Cell.Verb.values();
     private static final int MOST_REMEMBERED = 24;
+    private static final int MOST_STAMPS = 12;
+
+    /** Most records need no more. */
+    private static final int FIRST_ROOM = 7;
+
     private static final int ABSENT = 7;
     private static final int GONE = 6;
     /** In the place of a head: what the cell has {@link Cell#seen} comes first. */
@@ -30,11 +36,11 @@ public final class Packing {
     private static final int HAS_NEEDS = 128;
 
     private final Tau txn;
-    private final Tau[] stamps = new Tau[12];
+    private Tau[] stamps = new Tau[FIRST_ROOM];
     private int stampCount = 2;
-    private final Route[] routes = new Route[MOST_REMEMBERED];
+    private Route[] routes = new Route[FIRST_ROOM];
     private int routeCount;
-    private final Value[] values = new Value[MOST_REMEMBERED];
+    private Value[] values = new Value[FIRST_ROOM];
     private int valueCount;
     /** Most cells of a record have the same. */
     private Stamps lastCauses = Stamps.NONE;
@@ -93,7 +99,10 @@ public final class Packing {
             return;
         }
         if (!cell.parents().isEmpty()) {
-            out.octet(PARENTS).list(cell.parents(), parent -> write(out, parent));
+            out.octet(PARENTS).number(cell.parents().size());
+            for (Stamps parent : cell.parents()) {
+                write(out, parent);
+            }
         }
         if (cell.seen().size() > 0) {
             write(out.octet(SEEN), cell.seen());
@@ -141,7 +150,7 @@ public final class Packing {
         if (head == ABSENT || head == GONE) {
             return head == ABSENT ? null : Cell.GONE;
         }
-        List<Stamps> parents = head == PARENTS ? List.copyOf(in.list(() -> readStamps(in))) : List.of();
+        List<Stamps> parents = head == PARENTS ? readParents(in) : List.of();
         head = head == PARENTS ? in.octet() : head;
         Stamps seen = head == SEEN ? readStamps(in) : Stamps.NONE;
         head = head == SEEN ? in.octet() : head;
@@ -170,6 +179,14 @@ public final class Packing {
                 seen,
                 parents,
                 (head & HAS_NEXT) != 0 ? readCell(in) : null);
+    }
+
+    private List<Stamps> readParents(Decoder in) {
+        Stamps[] parents = new Stamps[in.count()];
+        for (int i = 0; i < parents.length; i++) {
+            parents[i] = readStamps(in);
+        }
+        return List.of(parents);
     }
 
     public void write(Encoder out, List<Value> key) {
@@ -218,14 +235,16 @@ public final class Packing {
     }
 
     private Value remember(Value value) {
-        if (valueCount < values.length) {
+        if (valueCount < MOST_REMEMBERED) {
+            values = valueCount < values.length ? values : Arrays.copyOf(values, MOST_REMEMBERED);
             values[valueCount++] = value;
         }
         return value;
     }
 
     private Route remember(Route route) {
-        if (routeCount < routes.length) {
+        if (routeCount < MOST_REMEMBERED) {
+            routes = routeCount < routes.length ? routes : Arrays.copyOf(routes, MOST_REMEMBERED);
             routes[routeCount++] = route;
         }
         return route;
@@ -275,7 +294,8 @@ public final class Packing {
     }
 
     private Tau rememberStamp(Tau stamp) {
-        if (stampCount < stamps.length) {
+        if (stampCount < MOST_STAMPS) {
+            stamps = stampCount < stamps.length ? stamps : Arrays.copyOf(stamps, MOST_STAMPS);
             stamps[stampCount++] = stamp;
         }
         return stamp;

@@ -48,7 +48,10 @@ final class Referents {
         List<Value> entries = List.of();
         for (Life life : item.lives(rel)) {
             boolean hasMerged = !life.isLive() && life.births.size() > 1;
+            boolean hasLostAnEntry =
+                    life.births.size() > 1 && life.isEntered() && life.births.any(birth -> !item.speaksOf(birth));
             if (item.wasRenamed
+                    || hasLostAnEntry
                     || hasMerged
                     || life.isMoved()
                     || life.statements.getFirst().isOwnUnderACorrectedKey()) {
@@ -156,9 +159,12 @@ final class Referents {
 
     private boolean isNamed(Cell written, Image parent, int column) {
         Rel parents = parent.rel();
-        // A code finds its row by itself, if only a round later.
+        // A code finds its row by itself, if only a round later. Not while another's copy on a longer route has it.
         if (parents.naming != null && written.value().equals(speaker.plan.codeOf(parents, parent.at(parents.naming)))) {
-            return true;
+            State coded = tables.world.state(parents, List.of(written.value()));
+            return !(coded.live(parents) instanceof Life holder
+                    && coded.isLosing(holder.birth)
+                    && !holder.births.any(written.parent()::has));
         }
         Value meant = tables.binding.resolve(written.value());
         return parent.rel().table.columns().get(column).type().fitOrKeep(meant).equals(parent.values()[column]);
@@ -197,7 +203,25 @@ final class Referents {
             return null;
         }
         // Not the merged row: within a transaction that swaps two names, each row is bound to the other for a round.
-        return tables.ghost(parents, last);
+        Image parent = tables.ghost(parents, last);
+        return !last.life().isLive() && hasAnotherId(parent, reference, written) ? null : parent;
+    }
+
+    /** Whether the reference leads to a row that has taken this one's place and its UNIQUE values, as another peer's new id for it does. */
+    private boolean hasAnotherId(Image ghost, Table.ForeignKey reference, List<Cell> written) {
+        Rel parents = ghost.rel();
+        return reference.parentColumns().equals(parents.table.key())
+                && tables.row(
+                                parents,
+                                written.stream()
+                                        .map(cell -> tables.binding.resolve(cell.value()))
+                                        .toList())
+                        instanceof Image holder
+                && holder.life().birth.txn().equals(ghost.life().left)
+                && parents.table.uniques().stream()
+                        .map(Rel::ints)
+                        .anyMatch(name -> holder.at(name).equals(ghost.at(name))
+                                && !ghost.at(name).contains(Value.NULL));
     }
 
     private boolean leadsToIt(Access access, Table.ForeignKey reference, List<Cell> written) {

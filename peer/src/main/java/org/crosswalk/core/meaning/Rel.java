@@ -107,6 +107,8 @@ public final class Rel {
 
     /** Its rows let others through to a peer from which corrections can come back. */
     public boolean isGuardOnACycle;
+    /** The columns that do so by their values, outside its key and its name. */
+    final BitSet testedOnACycle = new BitSet();
     /** A mapping within this peer leads to it. */
     public boolean isWrittenHere;
     /** No peer has two heads that write it, so rows of one birth and route are one row. */
@@ -169,7 +171,7 @@ public final class Rel {
                     births = State.plus(births, entryOfBirth(life.birth));
                     births =
                             !hasRows || births.contains(life.identity()) ? births : State.plus(births, life.identity());
-                    Stamps last = life.lastOfSeveral();
+                    Stamps last = life.isLive() && life.births.size() > 1 ? life.entries() : life.lastOfSeveral();
                     for (int i = 0; i < last.size(); i++) {
                         Value entry = entryOfBirth(last.get(i));
                         births = births.contains(entry) ? births : State.plus(births, entry);

@@ -104,6 +104,15 @@ public final class Route {
                 .distinct();
     }
 
+    /** Of the tables that it has been in, whatever it has read there. */
+    int hashOfTables() {
+        int hash = 0;
+        for (int step : steps) {
+            hash = step == place(step >> TABLE_SHIFT, -1) ? hash * 31 + step : hash;
+        }
+        return hash;
+    }
+
     boolean anyTable(IntPredicate test) {
         for (int step : steps) {
             if ((step & BESIDE) == 0 && test.test(step >> TABLE_SHIFT)) {

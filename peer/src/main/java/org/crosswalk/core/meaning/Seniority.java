@@ -41,8 +41,8 @@ final class Seniority {
         }
     }
 
-    /** A return that brings only inserts which a support has brought already is no news either. */
-    private static boolean isStated(Claim patch, List<Statement> statements) {
+    /** A return that brings only inserts which a support has brought already, or that only repeats the row's name, is no news either. */
+    private boolean isStated(Claim patch, List<Statement> statements) {
         for (int c = 0; c < patch.cells().length; c++) {
             Cell theirs = patch.cell(c);
             boolean isStated = theirs == null;
@@ -51,7 +51,8 @@ final class Seniority {
                     i++) {
                 isStated = statements.get(i).claim().cell(c) instanceof Cell mine
                         && !mine.route().isCopy
-                        && mine.age().equals(theirs.age())
+                        && (mine.age().equals(theirs.age())
+                                || (rel.isName(c) && mine.isInsert() && makesStale(mine, theirs, c)))
                         && mine.kind() == theirs.kind()
                         && mine.taint().equals(theirs.taint())
                         && mine.value().equals(theirs.value());
@@ -120,7 +121,7 @@ final class Seniority {
                 alike.add(other.claim());
             }
         }
-        for (int table : alike.isEmpty() ? new int[0] : rel.targets) {
+        for (int table : alike.isEmpty() || onlyEchoesName(statement.claim()) ? new int[0] : rel.targets) {
             int place = Route.place(table, -1);
             if (alike.getFirst().route().visited(place, false)
                     && !statement.claim().route().visited(place, false)
@@ -160,7 +161,7 @@ final class Seniority {
             if (theirs != null
                     && (mine == null
                             || theirs.next() != null
-                            || mine.kind() != theirs.kind()
+                            || (mine.kind() != theirs.kind() && !isEchoOfName(mine, theirs, c))
                             || !mine.taint().equals(theirs.taint())
                             || !(mine.age().equals(theirs.age())
                                     ? mine.value().equals(theirs.value())
@@ -171,6 +172,31 @@ final class Seniority {
         }
         return (other.is(Claim.DEDUCED) || (one.birth().equals(other.birth()) && one.flags() == other.flags()))
                 && one.support().taint().equals(other.support().taint());
+    }
+
+    /** A support must bring a name even if that is an echo, and then marks it as replaced. */
+    private boolean isEchoOfName(Cell mine, Cell theirs, int column) {
+        return isEchoOfName(theirs, column)
+                && mine.kind() == Cell.Kind.ENTERED
+                && mine.age().equals(theirs.age());
+    }
+
+    private boolean isEchoOfName(Cell cell, int column) {
+        return rel.isName(column) && cell.kind() == Cell.Kind.REPLACED && cell.route().isCopy;
+    }
+
+    /** Such a support has nothing for the tables that a better one has come through, which have the row already. */
+    private boolean onlyEchoesName(Claim support) {
+        boolean hasName = false;
+        for (int c = 0; c < support.cells().length; c++) {
+            if (support.cell(c) instanceof Cell cell) {
+                if (!isEchoOfName(cell, c)) {
+                    return false;
+                }
+                hasName = true;
+            }
+        }
+        return hasName;
     }
 
     /** One peer has entered both. Either it has updated the other value since, or it has only inserted this one once more. */

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /**
  * A claim as a row keeps it.
@@ -22,8 +23,18 @@ public record Statement(long source, Claim said, Claim claim, Stamps members) {
                 ? order
                 : one.claim.support().age().compareTo(other.claim.support().age());
         order = order != 0 ? order : one.claim.birth().compareTo(other.claim.birth());
+        // The rest of a claim can follow from this very choice, round a cycle, which would then never come to rest.
+        order = order != 0 ? order : Long.compare(one.lot(), other.lot());
         return order != 0 ? order : Integer.compare(one.claim.hashCode(), other.claim.hashCode());
     };
+
+    /**
+     * Decides between equal routes. It differs from row to row, so that each route speaks for some of a course's exams. What a new exam says of its
+     * course while only the losing route has come is then no news to the others.
+     */
+    private long lot() {
+        return Derivation.mix(Derivation.mix(claim.birth().hash(), claim.route().hashOfTables()), 0);
+    }
 
     static Statement of(long source, Claim claim) {
         return claim.member().isNone()
@@ -42,6 +53,15 @@ public record Statement(long source, Claim said, Claim claim, Stamps members) {
 
     boolean isOf(Stamps births) {
         return claim.birth().isSome() ? births.has(claim.birth()) : members.any(births::has);
+    }
+
+    /** Whether it is an insert of this very row or a copy of one, and not gathered from other rows. */
+    boolean isEntry() {
+        return claim.latest().isSome()
+                && claim.birth().isSome()
+                && claim.exists()
+                && !(claim.support().content() instanceof Value.Null)
+                && !claim.is(Claim.MENTION);
     }
 
     public boolean isOwn() {

@@ -3,9 +3,12 @@ package org.crosswalk.core.meaning;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Target;
+import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 
@@ -18,8 +21,7 @@ final class TableSetup {
     }
 
     void describe(Rel rel) {
-        List<String> sources = sourcesOfHeads(rel);
-        rel.hasOneRowForABirth = sources.stream().distinct().count() == sources.size();
+        rel.hasOneRowForABirth = hasOneRowForABirth(rel);
         rel.table.foreignKeys().stream()
                 .filter(key -> key.onUpdate() == Table.Action.CASCADE
                         || key.columns().stream().allMatch(column -> plan.atlas.mayBeUnknown(rel.id, column)))
@@ -69,16 +71,40 @@ final class TableSetup {
         plan.strays.getLast().isOfThePresent = true;
     }
 
-    private List<String> sourcesOfHeads(Rel rel) {
-        return plan.atlas
+    private boolean hasOneRowForABirth(Rel rel) {
+        return plan
+                .atlas
                 .numbers
                 .mappingsOf(plan.self)
                 .mapToObj(plan.mappings::get)
                 .filter(mapping -> plan.peer(mapping.target()) == plan.self)
-                .flatMap(mapping -> mapping.head().stream()
-                        .filter(atom -> atom.table().name().equals(rel.table.name()))
-                        .map(_ -> mapping.source()))
-                .toList();
+                .collect(Collectors.groupingBy(Mapping::source))
+                .values()
+                .stream()
+                .allMatch(mappings -> giveOneRow(mappings, rel));
+    }
+
+    /** Beside a head that states the row, each other mapping may name one as a parent. That is the same row, or is gathered. */
+    private boolean giveOneRow(List<Mapping> mappings, Rel rel) {
+        int stating = 0;
+        int naming = 0;
+        for (Mapping mapping : mappings) {
+            List<Mapping.Atom> heads = mapping.head().stream()
+                    .filter(atom -> atom.table().name().equals(rel.table.name()))
+                    .toList();
+            if (heads.size() == 1 && onlyNames(mapping, heads.getFirst(), rel)) {
+                naming++;
+            } else {
+                stating += heads.size();
+            }
+        }
+        return stating == 1 || stating + naming <= 1;
+    }
+
+    private boolean onlyNames(Mapping mapping, Mapping.Atom head, Rel rel) {
+        List<Integer> name = Objects.requireNonNullElse(plan.atlas.naming(rel.id), List.of());
+        return head.terms().stream().allMatch(term -> rel.keyPlace[term.column()] >= 0 || name.contains(term.column()))
+                && mapping.head().stream().anyMatch(child -> Rule.reference(child, head) != null);
     }
 
     /** Whether it may be in the key of a placeholder parent. */

@@ -69,6 +69,10 @@ final class TableTrust {
         order = order != 0 || one.value().equals(other.value())
                 ? order
                 : Values.text(one.value()).compareTo(Values.text(other.value()));
+        // As in Statement.ORDER, the way decides before anything that may follow from the choice.
+        order = order != 0
+                ? order
+                : Integer.compare(one.route().hashCode(), other.route().hashCode());
         return order != 0 ? order : Integer.compare(one.hashCode(), other.hashCode());
     }
 

@@ -1,11 +1,13 @@
 package org.crosswalk.core.meaning;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -38,21 +40,28 @@ public final class Tables {
     public final Binding binding;
     final Plan plan;
     final World world;
+    /** See {@link TakenKeys#lessTakenName}. */
+    private final boolean isForMappings;
 
-    private final Map<Search, List<Image>> found = new HashMap<>();
+    private Map<Search, List<Image>> found = Map.of();
 
     public Tables(Plan plan, World world) {
         this(plan, world, false);
     }
 
     Tables(Plan plan, World world, boolean isUnbound) {
+        this(plan, world, isUnbound, false);
+    }
+
+    Tables(Plan plan, World world, boolean isUnbound, boolean isForMappings) {
         this.plan = plan;
         this.world = world;
+        this.isForMappings = isForMappings;
         binding = new Binding(plan, world, isUnbound);
     }
 
     Tables before(Tau txn) {
-        return new Tables(plan, world.before(txn));
+        return new Tables(plan, world.before(txn), false, isForMappings);
     }
 
     /** Each way in which these columns may be spelled. */
@@ -92,6 +101,14 @@ public final class Tables {
 
     @Nullable
     Image row(Rel rel, List<Value> key, boolean isReadersOwn) {
+        return asEntered(rel, key, isReadersOwn) instanceof Image row ? asRead(row) : null;
+    }
+
+    private Image asRead(Image row) {
+        return isForMappings && row.rel().naming != null ? TakenKeys.lessTakenName(this, row) : row;
+    }
+
+    private @Nullable Image asEntered(Rel rel, List<Value> key, boolean isReadersOwn) {
         List<List<Value>> spellings = spellings(rel, rel.key, key);
         if (spellings.size() == 1) {
             Life only = (isReadersOwn ? world.sibling(rel, key) : world.state(rel, key)).live(rel);
@@ -120,7 +137,9 @@ public final class Tables {
         List<Image.Piece> named = rel.naming != null && spellings.size() > 1 ? ghosts(rel, key) : List.of();
         succession.addEarlierParts(parts, rel.naming != null ? named : ghosts);
         assert Sameness.inheritsNothingDeleted(parts) : "a deleted row's edits pass to another";
-        succession.addWhatHiddenRowsHear(parts, hiddenNamesakes(rel, named, parts, stating));
+        if (!named.isEmpty()) {
+            succession.addWhatHiddenRowsHear(parts, hiddenNamesakes(rel, named, parts, stating));
+        }
         return merged(rel, parts, stating);
     }
 
@@ -153,7 +172,7 @@ public final class Tables {
         Value meant = binding.resolve(key.getFirst());
         for (List<Value> spelling : rel.naming == null
                 ? spellings(rel, rel.key, key)
-                : binding.everBoundTo(meant).stream().map(List::of).toList()) {
+                : Lists.transform(binding.everBoundTo(meant), List::of)) {
             for (Life life : world.state(rel, spelling).lives(rel)) {
                 if (!life.isLive()
                         && (rel.naming == null
@@ -180,7 +199,7 @@ public final class Tables {
                                 ? List.of()
                                 : ghosts(
                                         rel, List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left))));
-        return merged(rel, parts, 1);
+        return asRead(merged(rel, parts, 1));
     }
 
     Image resolved(Image row) {
@@ -247,6 +266,7 @@ public final class Tables {
                 world.beginQuestion(values.getFirst());
             }
             rows = isParent ? world.endQuestion(search(access, values)) : search(access, values);
+            found = found.isEmpty() ? new HashMap<>(8) : found;
             found.put(question, rows);
         }
         return rows;
@@ -334,6 +354,16 @@ public final class Tables {
                                 .anyMatch(part -> part.life().births.has(birth)
                                         && (part.key().equals(former) || row.own() != null)))
                 .toList();
+    }
+
+    /** Where the row of this birth shows, which has been under this key. */
+    public Stream<List<Value>> liveKeysOf(Rel rel, List<Value> former, Tau birth) {
+        return Stream.concat(
+                        Stream.of(former),
+                        world.find(rel.byBirth, List.of(Rel.entryOfBirth(birth))).stream()
+                                .sorted(Comparator.comparingInt(List::hashCode)))
+                .distinct()
+                .filter(key -> world.state(rel, key).live(rel) instanceof Life life && life.births.has(birth));
     }
 
     /** At least the keys to which a delete has followed a row of this birth. */

@@ -1,34 +1,81 @@
 package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
-/** A peer has entered two parents as two. So one of them stays under its key for as long as another peer's correction would make it one with the other. */
-final class TakenKeys {
-    private TakenKeys() {}
+/**
+ * Two parents that one peer has entered as two stay two at every peer. So one keeps its number for as long as a correction would make it one with the other.
+ * Where the number is the key, readers see that too, and the row is listed as a collision. Where rows have ids, they see both with one number, and so a
+ * transaction is held.
+ */
+public final class TakenKeys {
+    private final World world;
+    private final Rel rel;
+    /** The rows that are being asked whether they leave. One that is asked again is in a swap, and does. */
+    private final Set<Tau> asked = new HashSet<>();
+
+    private TakenKeys(World world, Rel rel) {
+        this.world = world;
+        this.rel = rel;
+    }
 
     static boolean mayBeIn(Rel rel, State item) {
         return rel.isParent && rel.naming == null && item.wasRenamed;
+    }
+
+    /** Whether a correction has given a row, or would give it, the key of another. */
+    public static boolean collides(Image row) {
+        Rel rel = row.rel();
+        return rel.isParent && (keepsBack(rel, row.life()) || hasComeAsAnother(rel, row.life()) || wasMergedHere(row));
+    }
+
+    private static boolean wasMergedHere(Image row) {
+        return row.rel().naming != null
+                && row.witnesses().size() > 1
+                && correctedAt(row).isSome()
+                && row.witnesses().stream()
+                        .anyMatch(other -> !other.part()
+                                        .equals(row.witnesses().getFirst().part())
+                                && areTwoOfOnePeer(
+                                        row.witnesses().getFirst().part().life().statements,
+                                        other.part().life().statements));
+    }
+
+    /** Its corrector does not have the other row, and passes it on under that one's number. */
+    private static boolean hasComeAsAnother(Rel rel, Life life) {
+        return life.births.size() > 1
+                && life.statements.stream()
+                        .filter(support -> Arrays.stream(rel.naming != null ? rel.naming : rel.key)
+                                .anyMatch(column -> support.claim().cell(column) instanceof Cell name
+                                        && name.verb() == Cell.Verb.CORRECTION))
+                        .anyMatch(corrected -> life.statements.stream()
+                                .anyMatch(other -> areTwoOfOnePeer(List.of(corrected), List.of(other))));
+    }
+
+    private static boolean keepsBack(Rel rel, Life life) {
+        return !life.patches.isEmpty()
+                && Arrays.stream(rel.key)
+                        .anyMatch(column -> Referents.followed(life, column) instanceof Cell kept
+                                && !rel.isReference[column]
+                                && !kept.namesItsParent());
     }
 
     static void speak(Speaker speaker) {
         Rel rel = speaker.rel;
         State item = speaker.tables.world.sibling(rel, speaker.key);
         for (Life life : mayBeIn(rel, item) ? Lives.asWritten(item, rel) : List.<Life>of()) {
-            Map<Integer, Value> corrected = isStoredHere(life) ? CorrectedKey.of(rel, life) : Map.of();
-            List<Value> key = new ArrayList<>(speaker.key);
-            corrected.forEach((column, value) -> key.set(rel.keyPlace[column], value));
-            if (!corrected.isEmpty() && isTaken(speaker.tables.world.state(rel, List.copyOf(key)), rel, life)) {
+            if (isStoredHere(life) && new TakenKeys(speaker.tables.world, rel).isKeptBack(speaker.key, life)) {
+                Cell placed = life.statements.getFirst().claim().support();
                 Cell[] cells = new Cell[rel.width];
-                for (int column : corrected.keySet()) {
-                    cells[column] = life.statements
-                            .getFirst()
-                            .claim()
-                            .support()
-                            .asKey(speaker.key, rel.keyPlace[column])
-                            .replaced();
+                for (int column : CorrectedKey.of(rel, life).keySet()) {
+                    cells[column] =
+                            placed.asKey(speaker.key, rel.keyPlace[column]).replaced();
                 }
                 speaker.give(new Given(
                         speaker.plan.self,
@@ -43,14 +90,98 @@ final class TakenKeys {
     }
 
     private static boolean isStoredHere(Life life) {
-        return life.statements.stream().anyMatch(support -> support.isOwn() && !support.isOwnUnderACorrectedKey());
+        return life.statements.stream()
+                .anyMatch(support ->
+                        !support.isOwnUnderACorrectedKey() && !support.claim().is(Claim.REKEYED));
     }
 
-    /** A row that is itself to leave does not count, or no swap could begin. */
-    private static boolean isTaken(State target, Rel rel, Life mover) {
-        return Lives.asWritten(target, rel).stream()
-                .anyMatch(other -> isStoredHere(other)
-                        && !other.births.has(mover.birth)
-                        && CorrectedKey.of(rel, other).isEmpty());
+    private boolean isKeptBack(List<Value> stored, Life mover) {
+        Map<Integer, Value> corrected = CorrectedKey.of(rel, mover);
+        if (corrected.isEmpty() || !asked.add(mover.birth)) {
+            return false;
+        }
+        List<Value> key = new ArrayList<>(stored);
+        corrected.forEach((column, value) -> key.set(rel.keyPlace[column], value));
+        List<Value> wanted = List.copyOf(key);
+        return Lives.asWritten(world.state(rel, wanted), rel).stream()
+                .anyMatch(other -> areTwoOfOnePeer(mover.statements, other.statements)
+                        && (isStoredHere(other)
+                                ? CorrectedKey.of(rel, other).isEmpty() || isKeptBack(wanted, other)
+                                : hasComeFirst(other.statements.getFirst().claim(), mover)));
+    }
+
+    /** Of two rows that corrections give one key. */
+    private boolean hasComeFirst(Claim rival, Life mover) {
+        Tau theirs = Arrays.stream(rel.key)
+                .mapToObj(column -> rival.cell(column) instanceof Cell cell ? cell.age() : Tau.NONE)
+                .reduce(Tau.NONE, Tau::max);
+        return theirs.isBefore(CorrectedKey.movedAt(rel, mover));
+    }
+
+    /** For mappings: an own row with an id, without a corrected name that another row has. The corrector itself may merge it with one that it sees. */
+    static Image lessTakenName(Tables tables, Image row) {
+        Rel rel = row.rel();
+        Tau corrected = correctedAt(row);
+        if (corrected.isNone() || !row.life().isLive() || row.own() == null) {
+            return row;
+        }
+        Tables asEntered = new Tables(tables.plan, tables.world, true);
+        List<Value> name = row.at(rel.byName().columns());
+        boolean isTaken = !name.contains(Value.NULL)
+                && asEntered.find(rel.byName(), name).stream()
+                        .anyMatch(other -> other.at(rel.byName().columns()).equals(name)
+                                && correctedAt(other).isBefore(corrected)
+                                && !wasMeantToMerge(row, other)
+                                && areTwoOfOnePeer(supportsOf(row), supportsOf(other)));
+        if (!isTaken) {
+            return row;
+        }
+        Image former =
+                row.less((column, cell) -> rel.isName(column) && cell.age().equals(corrected));
+        return former.at(rel.byName().columns()).contains(Value.NULL) ? row : former;
+    }
+
+    /** Whether this peer has given it the name of a row that it saw. Format 14 and earlier did not note that. */
+    private static boolean wasMeantToMerge(Image row, Image other) {
+        return Arrays.stream(row.rel().byName().columns())
+                .filter(column -> row.winner(column).isCorrection()
+                        && row.winner(column).route().size() == 1)
+                .anyMatch(column -> other.winner(column)
+                        .age()
+                        .isAtMost(
+                                other.support().isEnteredSinceFormat15()
+                                        ? row.winner(column).saw()
+                                        : row.winner(column).age()));
+    }
+
+    /** When a correction last gave a row the name that it has, or 0. */
+    private static Tau correctedAt(Image row) {
+        Tau last = Tau.NONE;
+        for (int column : row.rel().byName().columns()) {
+            last = row.winner(column).verb() == Cell.Verb.CORRECTION
+                    ? Tau.max(last, row.winner(column).age())
+                    : last;
+        }
+        return last;
+    }
+
+    private static List<Statement> supportsOf(Image row) {
+        return row.witnesses().stream().map(Image.Witness::statement).toList();
+    }
+
+    static boolean areTwoOfOnePeer(List<Statement> some, List<Statement> others) {
+        List<Tau> these = inserts(some);
+        List<Tau> those = inserts(others);
+        return these.stream().noneMatch(those::contains)
+                && these.stream().anyMatch(one -> those.stream().anyMatch(other -> other.origin() == one.origin()));
+    }
+
+    /** A row that is gathered or only mentioned is nothing but its key. */
+    private static List<Tau> inserts(List<Statement> supports) {
+        return supports.stream()
+                .map(Statement::claim)
+                .filter(support -> support.birth().isSome() && support.latest().isSome() && !support.is(Claim.MENTION))
+                .map(Claim::birth)
+                .toList();
     }
 }

@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -33,6 +34,35 @@ final class UndoneCopies {
         Cell[] gone = new Cell[ended.cells().length];
         Arrays.fill(gone, Cell.GONE);
         return lessCopies(rel, inputs, txn, ended, ended.withCells(gone));
+    }
+
+    /** The updates that this transaction's origin takes back by ending a return. */
+    static List<Erasure> endedWith(Rel rel, Tau txn, Claim ended) {
+        List<Erasure> undone = new ArrayList<>(0);
+        for (int c = 0; ended.flags() == 0 && c < ended.cells().length; c++) {
+            if (wordOf(txn.origin(), ended.cell(c)) instanceof Cell update
+                    && isPlainUpdate(rel, c, update)
+                    && update.route().size() == 2) {
+                undone.add(new Erasure(ended.birth(), Erasure.UNDONE_RETURN, update.author(), txn, false));
+            }
+        }
+        return undone;
+    }
+
+    /** A peer that has such an update from an absent one too begins to return it when this peer no longer gives it. */
+    static List<Statement> lessLateCopies(Rel rel, List<Statement> inputs, List<Erasure> passing) {
+        List<Statement> left = inputs;
+        for (int i = 0; i < passing.size(); i++) {
+            if (passing.get(i) instanceof Erasure undone && undone.column() == Erasure.UNDONE_RETURN) {
+                left = less(
+                        left,
+                        claim -> !claim.exists() && claim.birth().equals(undone.birth()),
+                        (column, copy) -> copy.author().equals(undone.until())
+                                && copy.route().size() > 2
+                                && isPlainUpdate(rel, column, copy));
+            }
+        }
+        return left;
     }
 
     /** At its neighbour. A support or return that comes straight from the origin of this transaction has lost that origin's update, and has no later one. */

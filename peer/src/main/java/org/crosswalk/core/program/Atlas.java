@@ -72,6 +72,10 @@ public final class Atlas {
                         .anyMatch(term -> term.value().equals(read));
     }
 
+    public KeyTravel keyTravel() {
+        return found.keyTravel();
+    }
+
     /** The latest edition that drops any text, or none. */
     public Tau lastDrop() {
         return found.lastDrop();

@@ -37,17 +37,46 @@ public record Cover(Rule rule, List<Parent> unread) {
     /** {@code others} are the heads of the same peer that write the same table. */
     static List<Cover> of(Target head, List<Target> others) {
         List<Cover> covers = new ArrayList<>();
-        for (Target other : isBareParent(head) ? others : List.<Target>of()) {
-            if (!isBareParent(other) && other.rule != head.rule && other.identity.equals(head.identity)) {
+        for (Target other : isBareParent(head) || isRepeatedParent(head) ? others : List.<Target>of()) {
+            if (!isBareParent(other)
+                    && (isBareParent(head) || !other.gathers)
+                    && other.rule != head.rule
+                    && other.identity.equals(head.identity)) {
                 search(head, other, List.of(), Map.of()).findFirst().ifPresent(covers::add);
             }
         }
         return covers;
     }
 
-    private static boolean isBareParent(Target head) {
-        return head.atom.terms().stream().allMatch(term -> identifies(head, term))
-                && head.rule.targets.stream().anyMatch(child -> Rule.reference(child.atom, head.atom) != null);
+    static boolean isBareParent(Target head) {
+        return head.atom.terms().stream().allMatch(term -> identifies(head, term)) && isParent(head);
+    }
+
+    /** Like a student whose name stands on each of her exams. */
+    private static boolean isRepeatedParent(Target head) {
+        return head.gathers && isParent(head);
+    }
+
+    /** The parent at the sender by whose name a head gathers its row from children, or null. */
+    static @Nullable Parent namesake(Target head) {
+        Atom child = head.rule.body.get(head.anchor);
+        List<@Nullable Expression> name = head.identity.stream()
+                .map(column -> Atoms.term(head.atom, column))
+                .toList();
+        return child.table().foreignKeys().stream()
+                .filter(key -> isRepeatedParent(head)
+                        && !name.isEmpty()
+                        && key.columns().stream()
+                                .map(column -> Atoms.term(child, column))
+                                .toList()
+                                .equals(name))
+                .findFirst()
+                .map(key -> new Parent(head.anchor, key))
+                .orElse(null);
+    }
+
+    private static boolean isParent(Target head) {
+        return head.rule.targets.stream().anyMatch(child -> Rule.reference(child.atom, head.atom) != null);
     }
 
     private static boolean identifies(Target head, Term term) {

@@ -30,6 +30,7 @@ public record Findings(
         NamedOrigins named,
         Unknowns unknowns,
         Recursion recursion,
+        KeyTravel keyTravel,
         Tau lastDrop,
         List<BitSet> remembered,
         List<BitSet> supported,
@@ -98,6 +99,7 @@ public record Findings(
                 NamedOrigins.of(editions, numbers),
                 unknowns,
                 recursion,
+                KeyTravel.of(numbers, targets),
                 numbers.versions().stream()
                         .filter(text -> text.fate() == Fate.DROPPED)
                         .map(Version::until)

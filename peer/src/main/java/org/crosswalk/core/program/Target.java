@@ -17,6 +17,7 @@ import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Expression.Literal;
 import org.crosswalk.model.value.Expression.Variable;
 import org.crosswalk.model.value.Type;
+import org.jspecify.annotations.Nullable;
 
 /** What can be told about one head atom from its mapping's text. */
 public final class Target {
@@ -105,6 +106,12 @@ public final class Target {
 
     /** The mappings that state the row which this head only names. */
     public List<Cover> covers = List.of();
+
+    /** It gives a parent beside its child, with no value but its name. */
+    public boolean isBare;
+
+    /** If it gathers a parent from children, and is not both bare and covered: the one that those have here. */
+    public Cover.@Nullable Parent namesake;
 
     public int peer;
 
@@ -257,6 +264,8 @@ public final class Target {
     public void complete(int receiver, Atlas atlas, List<Target> sameWay) {
         peer = receiver;
         covers = atlas.recursion.isAround(table) ? List.of() : Cover.of(this, sameWay);
+        isBare = Cover.isBareParent(this);
+        namesake = (isBare && !covers.isEmpty()) || atlas.recursion.isAround(table) ? null : Cover.namesake(this);
 
         wholes = rule.atoms().filter(position -> isWhole(position, sameWay)).toList();
         distrusted = atlas.distrustedBy(table);

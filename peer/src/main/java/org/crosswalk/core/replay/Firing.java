@@ -153,7 +153,10 @@ public final class Firing {
         }
         while (replay.steps() < until && !speakers.isEmpty()) {
             Map.Entry<Key, Cause> next = speakers.pollFirstEntry();
-            run.rerun(next.getKey(), next.getValue()).forEach(sibling -> run.rerun(sibling.id, next.getValue()));
+            Set<Row> siblings = run.rerun(next.getKey(), next.getValue());
+            if (!siblings.isEmpty()) {
+                siblings.forEach(sibling -> run.rerun(sibling.id, next.getValue()));
+            }
         }
         while (replay.steps() < until && !slots.isEmpty()) {
             runReaders(run, until);
@@ -224,7 +227,7 @@ public final class Firing {
             if (unfinished.isEmpty()) {
                 return rerun;
             }
-            List<Long> read = rerun.slots().toList();
+            List<Long> read = rerun.slots();
             Tau due = from;
             for (Firing other : rerun.hasSpokenBefore() ? earlier : List.<Firing>of()) {
                 due = Tau.min(due, other.dueFrom(speaker.id, read));

@@ -1,12 +1,15 @@
 package org.crosswalk.core.replay;
 
+import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.crosswalk.core.meaning.Access;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.store.Batch;
+import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,36 @@ final class Indexes {
         return listed;
     }
 
+    /** The rows under a prefix of the key that a table's remote speakers can join. The others are not decoded. */
+    List<Row> findFor(Rel reader, Access prefix, Key entry) {
+        List<Row> listed = new ArrayList<>(2);
+        batch.pace();
+        if (found.get(entry) instanceof List<Key> known) {
+            for (Key id : known) {
+                if (isFor(reader, prefix, entry, id.bytes())) {
+                    listed.add(rows.get(id));
+                }
+            }
+            return listed;
+        }
+        List<Key> ids = new ArrayList<>(4);
+        batch.scan(entry.bytes(), entry.bytes(), (key, record) -> {
+            ids.add(new Key(key));
+            if (isFor(reader, prefix, entry, key)) {
+                listed.add(rows.get(ids.getLast(), record));
+            }
+            return true;
+        });
+        if (ids.size() <= SMALL) {
+            found.put(entry, ids);
+        }
+        return listed;
+    }
+
+    private static boolean isFor(Rel reader, Access prefix, Key entry, byte[] id) {
+        return prefix.picksFor(reader, new Decoder(id, entry.bytes().length).value());
+    }
+
     List<Key> ids(Access access, Key entry) {
         batch.pace();
         if (found.get(entry) instanceof List<Key> known) {
@@ -91,13 +124,13 @@ final class Indexes {
     }
 
     void add(Row row, Access access, List<Value> values) {
-        Key entry = Rows.entry(access, values);
+        Key entry = rows.entryOf(access, values);
         found.remove(entry);
         if (access.number() < 0) {
             batch.put(row.id.bytes(), Rows.BLANK);
         } else {
             rows.occurrences.noteListed(access);
-            batch.put(new Encoder().raw(entry.bytes()).raw(row.id.bytes()), Batch.NOTHING);
+            batch.put(Bytes.concat(entry.bytes(), row.id.bytes()), Batch.NOTHING);
         }
     }
 
@@ -126,9 +159,9 @@ final class Indexes {
 
     private void relist(Row row, Access access, State was) {
         for (List<Value> values : access.entries(row.key, was)) {
-            Key entry = Rows.entry(access, values);
+            Key entry = rows.entryOf(access, values);
             found.remove(entry);
-            batch.delete(new Encoder().raw(entry.bytes()).raw(row.id.bytes()));
+            batch.delete(Bytes.concat(entry.bytes(), row.id.bytes()));
         }
         for (List<Value> values : access.entries(row.key, row.state())) {
             add(row, access, values);

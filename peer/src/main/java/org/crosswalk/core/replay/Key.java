@@ -20,6 +20,11 @@ public record Key(byte[] bytes, long hash) {
         return bytes.length == 0 ? null : new Key(bytes);
     }
 
+    boolean startsWith(Key prefix) {
+        int length = prefix.bytes.length;
+        return length <= bytes.length && Arrays.equals(bytes, 0, length, prefix.bytes, 0, length);
+    }
+
     @Override
     public boolean equals(Object other) {
         return other instanceof Key key && hash == key.hash && Arrays.equals(bytes, key.bytes);

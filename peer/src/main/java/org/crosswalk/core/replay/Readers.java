@@ -31,6 +31,7 @@ final class Readers {
     private static final int HEAD_BYTES = 10;
 
     private final Batch batch;
+    private final Encoder scratch = new Encoder();
     /** Hashes of entries that are known to be stored. */
     private final long[] known = new long[1 << 15];
 
@@ -42,16 +43,21 @@ final class Readers {
         return Space.READER.key().fixed64(slot);
     }
 
+    /** For a key that is copied at once. */
+    private Encoder briefPrefix(long slot) {
+        return scratch.clear().octet(Space.READER.code).fixed64(slot);
+    }
+
     void noteQuestion(long slot, long question) {
         if (isNew(slot, question)) {
-            batch.put(prefix(slot).octet(QUESTION).fixed64(question), Batch.NOTHING);
+            batch.put(briefPrefix(slot).octet(QUESTION).fixed64(question), Batch.NOTHING);
         }
     }
 
     void noteSpeaker(long slot, Side side, Key speaker) {
         int kind = side == Side.LOCAL ? LOCAL : REMOTE;
         if (isNew(slot, speaker.hash() + kind)) {
-            batch.put(prefix(slot).octet(kind).raw(speaker.bytes()), Batch.NOTHING);
+            batch.put(briefPrefix(slot).octet(kind).raw(speaker.bytes()), Batch.NOTHING);
         }
     }
 
@@ -69,7 +75,8 @@ final class Readers {
     /** Gives the local speakers that have read a slot, and the slots under which remote ones are listed. */
     void wake(long slot, Consumer<Key> local, Consumer<Long> remote) {
         List<Long> questions = new ArrayList<>();
-        batch.scan(prefix(slot), prefix(slot), (key, _) -> {
+        byte[] prefix = briefPrefix(slot).toBytes();
+        batch.scan(prefix, prefix, (key, _) -> {
             switch (key[HEAD_BYTES - 1]) {
                 case QUESTION -> questions.add(new Decoder(key, HEAD_BYTES).fixed64());
                 case LOCAL -> local.accept(speaker(key));

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
@@ -28,13 +27,18 @@ final class Reading {
         }
     }
 
+    private static final int MOST_PREFIXES = 4;
+
     private final Rows rows;
     private final Row speaker;
     private final Side side;
-    private final Set<Read> reads = new HashSet<>();
-    private final Set<Row> siblings = new LinkedHashSet<>();
-    /** Items that were found by their keys in an index, whose entry therefore stands for them. */
-    private final Set<Row> covered = new HashSet<>();
+    private final Set<Read> reads = new HashSet<>(8);
+    private Set<Row> siblings = Set.of();
+    private final long number;
+
+    /** The first prefixes of keys under which it is listed. Each stands for all items under it, also for those that are not there. */
+    private final List<Key> prefixes = new ArrayList<>(2);
+
     /** The items of the last search that have not been asked for since. That mostly follows, in their order. */
     private List<Row> listed = List.of();
 
@@ -49,6 +53,7 @@ final class Reading {
         this.rows = rows;
         this.speaker = speaker;
         this.side = side;
+        number = ++rows.readings;
     }
 
     /** Begins a step. */
@@ -68,8 +73,10 @@ final class Reading {
         return siblings;
     }
 
-    Stream<Long> slots() {
-        return reads.stream().map(Read::slot);
+    List<Long> slots() {
+        List<Long> slots = new ArrayList<>(reads.size());
+        reads.forEach(read -> slots.add(read.slot));
+        return slots;
     }
 
     /** Lists the speaker as a reader of all that it has read. Mostly that is the same as the last time. */
@@ -98,6 +105,18 @@ final class Reading {
         reads.add(new Read(slot, question));
     }
 
+    private boolean isCovered(Row row) {
+        if (row.foundBy == number) {
+            return true;
+        }
+        for (Key prefix : prefixes) {
+            if (row.id.startsWith(prefix)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private final class View implements World {
         private final Tau tau;
 
@@ -108,7 +127,7 @@ final class Reading {
         @Override
         public State state(Rel rel, List<Value> key) {
             Row row = item(rel, key);
-            if (row != speaker && !covered.contains(row)) {
+            if (row != speaker && !isCovered(row)) {
                 rows.occurrences.noteLookUp(rel.byKey);
                 note(row.id.hash());
             }
@@ -124,6 +143,7 @@ final class Reading {
             }
             Row row = item(rel, key);
             if (row != speaker && row.isStored) {
+                siblings = siblings.isEmpty() ? new LinkedHashSet<>() : siblings;
                 siblings.add(row);
             }
             return read(row);
@@ -146,19 +166,28 @@ final class Reading {
 
         @Override
         public List<List<Value>> find(Access access, List<Value> values) {
-            Key entry = Rows.entry(access, values);
+            Key entry = rows.entryOf(access, values);
             rows.occurrences.noteLookUp(access);
             note(entry.hash());
+            if (question == 0
+                    && access.isPrefix()
+                    && access.isWatched()
+                    && prefixes.size() < MOST_PREFIXES
+                    && !prefixes.contains(entry)) {
+                prefixes.add(entry);
+            }
             if (rows.isEmpty(access)) {
                 return List.of();
             }
-            listed = rows.listed(access, values, this::read);
+            listed = side == Side.REMOTE && access.isNarrowedFor(speaker.rel)
+                    ? Rows.listed(rows.indexes.findFor(speaker.rel, access, entry), access, values, this::read)
+                    : rows.listed(access, values, this::read);
             nextListed = 0;
             List<List<Value>> keys = new ArrayList<>(listed.size());
             for (Row row : listed) {
                 keys.add(row.key);
                 if (access.isByKeyColumns()) {
-                    covered.add(row);
+                    row.foundBy = number;
                 }
             }
             return keys;

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Speaker;
 import org.crosswalk.core.meaning.Stamps;
@@ -78,7 +77,7 @@ final class Rerun {
     }
 
     /** Those that it has read. */
-    Stream<Long> slots() {
+    List<Long> slots() {
         return reading.slots();
     }
 
@@ -212,6 +211,7 @@ final class Rerun {
             } else {
                 after.emit(made.get(is - 2), 1, sink);
                 if (!stands) {
+                    replay.rows.noteSpoken(speaker, side);
                     replay.sayings.put(speaker, side, after);
                 }
             }

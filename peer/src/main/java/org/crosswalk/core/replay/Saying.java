@@ -1,7 +1,8 @@
 package org.crosswalk.core.replay;
 
-import java.util.Arrays;
 import java.util.function.BiConsumer;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Given;
 import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.State;
@@ -63,14 +64,18 @@ record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam, boolean isOf
     }
 
     boolean hasLongText() {
-        return said.claims().stream()
-                .flatMap(given -> Arrays.stream(given.claim().cells()))
-                .anyMatch(cell -> cell != null && LongTexts.isLong(cell.content()));
+        for (Given given : said.claims()) {
+            for (Cell cell : given.claim().cells()) {
+                if (cell != null && LongTexts.isLong(cell.content())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
-    Encoder write(LongTexts texts) {
-        Encoder out =
-                new Encoder(32 + 128 * said.claims().size()).number(dead.size() + (isOfFormat11 ? 0 : AFTER_FORMAT_11));
+    Encoder write(Encoder out, LongTexts texts) {
+        out.number(dead.size() + (isOfFormat11 ? 0 : AFTER_FORMAT_11));
         out.texts = texts;
         for (int i = 0; i < dead.size(); i++) {
             out.tau(dead.get(i));

@@ -20,6 +20,9 @@ final class Sayings {
 
     private final LongTexts texts;
 
+    /** For a record that is copied at once. */
+    private final Encoder scratch = new Encoder();
+
     Sayings(Batch batch) {
         texts = Archive.textsIn(batch);
         this.batch = batch;
@@ -44,9 +47,9 @@ final class Sayings {
     List<Saying> since(Row row, Side side, Tau txn) {
         List<Saying> found = new ArrayList<>(2);
         if (!row.isSilent[side.code]) {
-            Encoder prefix = prefix(Space.SAID, row, side);
+            byte[] prefix = prefix(Space.SAID, row, side).toBytes();
             batch.scan(prefix, prefix, (key, value) -> {
-                Tau tau = new Decoder(inverted(Arrays.copyOfRange(key, prefix.size(), key.length))).tau();
+                Tau tau = new Decoder(inverted(Arrays.copyOfRange(key, prefix.length, key.length))).tau();
                 found.add(Saying.read(tau, new Decoder(value, texts)));
                 return tau.isAtLeast(txn);
             });
@@ -57,15 +60,17 @@ final class Sayings {
         return found.reversed();
     }
 
+    /** The caller has told {@link Rows#noteSpoken}. */
     void put(Row row, Side side, Saying saying) {
-        row.isSilent[side.code] = false;
-        batch.put(key(row, side, saying.tau()), saying.write(texts));
+        batch.put(key(row, side, saying.tau()), saying.write(scratch.clear(), texts));
     }
 
     /** The same as it is once stored, and so without its long texts in the heap. */
     Saying light(Saying saying) {
         return saying.hasLongText()
-                ? Saying.read(saying.tau(), new Decoder(saying.write(texts).toBytes(), texts))
+                ? Saying.read(
+                        saying.tau(),
+                        new Decoder(saying.write(scratch.clear(), texts).toBytes(), texts))
                 : saying;
     }
 
@@ -85,13 +90,14 @@ final class Sayings {
 
     /** Some of the mappings at which a speaker stops the chase now. */
     Set<Integer> stops() {
-        List<Integer> mappings = new ArrayList<>();
-        if (!batch.hasNone(STOPS)) {
-            batch.scan(
-                    Space.STOP.key(),
-                    Space.STOP.key(),
-                    (_, value) -> mappings.add(new Decoder(value).integer()) && mappings.size() < 20);
+        if (batch.hasNone(STOPS)) {
+            return Set.of();
         }
+        List<Integer> mappings = new ArrayList<>();
+        batch.scan(
+                Space.STOP.key(),
+                Space.STOP.key(),
+                (_, value) -> mappings.add(new Decoder(value).integer()) && mappings.size() < 20);
         return new TreeSet<>(mappings);
     }
 }

@@ -143,8 +143,11 @@ public final class Batch {
 
     /** Visits the keys with this prefix, starting at {@code first}. */
     public void scan(Encoder prefix, Encoder first, Store.Visitor visitor) {
-        byte[] from = first.toBytes();
-        byte[] to = after(prefix.toBytes());
+        scan(prefix.toBytes(), first.toBytes(), visitor);
+    }
+
+    public void scan(byte[] prefix, byte[] from, Store.Visitor visitor) {
+        byte[] to = after(prefix);
         Weave weave = new Weave(from, visitor);
         store.scan(from, to, weave::visitStored);
         weave.visitWrittenUpTo(to);
@@ -220,7 +223,8 @@ public final class Batch {
             last--;
         }
         byte[] after = Arrays.copyOf(prefix, last + 1);
-        after[last]++;
+        // Not an increment. With that, optimised code of JDK 25.0.3 has now and then scanned the next prefix too.
+        after[last] = (byte) (prefix[last] + 1);
         return after;
     }
 

@@ -184,7 +184,11 @@ public final class Decoder {
     }
 
     public List<Value> values() {
-        Value[] values = new Value[count()];
+        return values(count());
+    }
+
+    public List<Value> values(int count) {
+        Value[] values = new Value[count];
         for (int i = 0; i < values.length; i++) {
             values[i] = value();
         }

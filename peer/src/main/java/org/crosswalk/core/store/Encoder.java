@@ -25,6 +25,9 @@ public final class Encoder {
     static final int TIMESTAMP = 8;
     public static final int PLACEHOLDER = 9;
 
+    private static final int MOST_ROOM_KEPT = 1 << 14;
+    private static final int LONGEST_BY_CHARACTERS = 16;
+
     private byte[] bytes;
     private int size;
 
@@ -91,12 +94,40 @@ public final class Encoder {
         return this;
     }
 
+    public Encoder raw(Encoder more) {
+        reserve(more.size);
+        System.arraycopy(more.bytes, 0, bytes, size, more.size);
+        size += more.size;
+        return this;
+    }
+
     public Encoder bytes(byte[] more) {
         return number(more.length).raw(more);
     }
 
     public Encoder text(String text) {
-        return bytes(text.getBytes(StandardCharsets.UTF_8));
+        return addsAsShortAscii(text) ? this : bytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Most keys are such texts, and are spared a copy. */
+    private boolean addsAsShortAscii(String text) {
+        int length = text.length();
+        if (length > LONGEST_BY_CHARACTERS) {
+            return false;
+        }
+        reserve(1 + length);
+        byte[] out = bytes;
+        int start = size + 1;
+        for (int i = 0; i < length; i++) {
+            char character = text.charAt(i);
+            if (character >= 0x80) {
+                return false;
+            }
+            out[start + i] = (byte) character;
+        }
+        out[size] = (byte) length;
+        size = start + length;
+        return true;
     }
 
     @SuppressWarnings("JavaLocalDateTimeGetNano") // The seconds are those of the epoch.
@@ -176,6 +207,13 @@ public final class Encoder {
         while (length > 0) {
             bytes[size++] = (byte) (number >>> (8 * --length));
         }
+        return this;
+    }
+
+    /** Begins again, with the room that it has unless that is much. */
+    public Encoder clear() {
+        bytes = bytes.length > MOST_ROOM_KEPT ? new byte[MOST_ROOM_KEPT] : bytes;
+        size = 0;
         return this;
     }
 

@@ -1,5 +1,6 @@
 package org.crosswalk.core.tracing;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -293,14 +294,32 @@ final class RowHistory {
         add(column, cell, cell.author().clock() > 1 ? cell.author() : row.life().since(), fate);
     }
 
-    /** The copies of one value are told once. */
+    /** The copies of one value are told once. Of two that have come equally far, the names of the mappings decide, and not which came first. */
     private void add(int column, Cell cell, Tau author, Fate fate) {
         if (author.clock() > 1 && (column == Authorship.ROW || !(cell.value() instanceof Value.Null))) {
             Source more = sources.of(items, column, cell, author, fate);
-            if (of(column).stream().noneMatch(more::isCopyOf)) {
+            int place = Iterables.indexOf(of(column), more::isCopyOf);
+            if (place < 0) {
                 of(column).add(more);
+            } else if (goesBefore(more, of(column).get(place))) {
+                of(column)
+                        .set(
+                                place,
+                                sources.of(
+                                        items,
+                                        column,
+                                        cell,
+                                        author,
+                                        of(column).get(place).fate()));
             }
         }
+    }
+
+    private static boolean goesBefore(Source copy, Source told) {
+        return (copy.fate().equals(told.fate())
+                        || (copy.fate().equals(AGREES) && told.fate().equals(SHOWN)))
+                && copy.route().size() == told.route().size()
+                && copy.route().toString().compareTo(told.route().toString()) < 0;
     }
 
     private List<Source> of(int column) {

@@ -1,6 +1,7 @@
 package org.crosswalk.core.tracing;
 
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,10 @@ final class ValueSources {
     private record WayKey(Rel rel, Route route, String origin, int feed) {}
 
     private static final int OWN_EDITS = 0;
+
+    /** Copies of one event lie in the order of their arrival, which a recovery changes. */
+    private static final Comparator<Arrival> LATEST =
+            Comparator.comparing((Arrival found) -> found.event.tau).thenComparingLong(found -> found.event.source);
 
     private final Traced traced;
     private final Plan plan;
@@ -82,7 +87,7 @@ final class ValueSources {
     /** The archive is read only if no event in hand has brought it. */
     private Optional<Arrival> arrival(Tau tau, List<Row> items, int column, Tau author, Predicate<Route> isItsRoute) {
         Supplier<Optional<Arrival>> inHand = () -> items.stream()
-                .flatMap(item -> item.events.reversed().stream()
+                .flatMap(item -> item.events.stream()
                         .filter(event -> !event.isAnti()
                                 && traced.visibility().mayShow(event)
                                 && event.tau.isAtMost(tau)
@@ -90,7 +95,9 @@ final class ValueSources {
                         .flatMap(event -> Authorship.cells(event.body, column)
                                 .filter(cell ->
                                         Authorship.of(cell, event.body).equals(author) && isItsRoute.test(cell.route()))
-                                .map(cell -> new Arrival(item, event, cell.route()))))
+                                .map(cell -> new Arrival(item, event, cell.route())))
+                        .max(LATEST)
+                        .stream())
                 .findFirst();
         return inHand.get().or(() -> {
             items.forEach(item -> traced.rows().reach(item, author));

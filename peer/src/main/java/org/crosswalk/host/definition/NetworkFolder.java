@@ -1,14 +1,17 @@
 package org.crosswalk.host.definition;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A network's files on disk. Hidden files and folders, which editors and version control leave, are passed over. */
@@ -21,13 +24,34 @@ record NetworkFolder(Path root) {
             return List.of();
         }
         Path start = root.resolve(subfolder);
-        try (Stream<Path> paths = Files.find(
-                start, Integer.MAX_VALUE, (_, found) -> !found.isDirectory(), FileVisitOption.FOLLOW_LINKS)) {
-            return paths.map(path -> subfolder
-                            + path.toString().substring(start.toString().length()))
-                    .map(file -> file.replace(root.getFileSystem().getSeparator(), "/"))
-                    .toList();
-        } catch (IOException | UncheckedIOException e) {
+        List<String> files = new ArrayList<>();
+        try {
+            Files.walkFileTree(
+                    start, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+                        @Override
+                        public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                            files.add(name(file));
+                            return FileVisitResult.CONTINUE;
+                        }
+
+                        // Editors and `apply` write hidden drafts, which can be gone between the listing and the look
+                        // at them.
+                        @Override
+                        public FileVisitResult visitFileFailed(Path file, IOException problem) throws IOException {
+                            return isHidden(name(file))
+                                    ? FileVisitResult.CONTINUE
+                                    : super.visitFileFailed(file, problem);
+                        }
+
+                        private String name(Path file) {
+                            return (subfolder
+                                            + file.toString()
+                                                    .substring(start.toString().length()))
+                                    .replace(root.getFileSystem().getSeparator(), "/");
+                        }
+                    });
+            return files;
+        } catch (IOException e) {
             throw new Mistake(1, "the folder cannot be read: " + e);
         }
     }

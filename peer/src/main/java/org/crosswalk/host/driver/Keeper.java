@@ -288,10 +288,12 @@ public final class Keeper {
             engine.knowOf(latest);
             removedPeople.enforce(engine);
             handover.closeTables();
-            UpgradeList list = new UpgradeList(data.changedByUpgrade());
+            UpgradeList list = Upgrade.listIn(data);
+            UpgradeList ofRecoveries =
+                    new UpgradeList(data.changedByRecovery(), "the recovery of a neighbour whose rows were kept");
             Upgrade.compareIfDue(store, engine, network.peer(name), data, list);
             opened = new Instance(network.peer(name), engine, store, data.tables(), links, meters);
-            opened.afterWrites(() -> Upgrade.listSome(store, network.stored().peer(name), list));
+            opened.afterWrites(() -> Upgrade.listSome(store, network.stored().peer(name), list, ofRecoveries));
         } catch (IOException | InterruptedException | RuntimeException e) {
             store.close();
             throw e;

@@ -30,6 +30,10 @@ public final class Upgrade {
 
     private Upgrade() {}
 
+    static UpgradeList listIn(DataFolder data) {
+        return new UpgradeList(data.changedByUpgrade(), "the upgrade");
+    }
+
     /** Converts a folder of an earlier format. If that fails, the folder stays as it was. */
     public static void begin(DataFolder data, Network network, String name, Credentials credentials)
             throws IOException {
@@ -46,7 +50,7 @@ public final class Upgrade {
         }
         if (ChangedRows.areAny(store)) {
             Files.deleteIfExists(data.changedByUpgrade());
-            UpgradeList list = new UpgradeList(data.changedByUpgrade());
+            UpgradeList list = listIn(data);
             ChangedRows.forEach(store, peer, row -> list.add(row.table(), row.before(), row.after()));
             list.flush();
         }
@@ -76,13 +80,14 @@ public final class Upgrade {
     }
 
     /** Between two turns: lists some of the rows that have changed since, as they were derived again. */
-    static void listSome(Store store, Peer stored, UpgradeList list) {
+    static void listSome(Store store, Peer stored, UpgradeList ofUpgrades, UpgradeList ofRecoveries) {
         ChangedByUpgrade changed = new ChangedByUpgrade(new Batch(store));
         List<ChangedByUpgrade.Difference> rows = changed.take(ROWS_AT_ONCE);
         if (!rows.isEmpty()) {
-            rows.forEach(row -> list.add(
-                    Objects.requireNonNull(stored.tables().get(row.storedTable())), row.before(), row.after()));
-            list.flush();
+            rows.forEach(row -> (row.cause() == ChangedByUpgrade.Cause.UPGRADE ? ofUpgrades : ofRecoveries)
+                    .add(Objects.requireNonNull(stored.tables().get(row.storedTable())), row.before(), row.after()));
+            ofUpgrades.flush();
+            ofRecoveries.flush();
             changed.batch().commit();
         }
     }

@@ -13,16 +13,19 @@ import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
-/** The operator's list of the rows that upgrades have changed. Lines are added to its end. */
+/** The operator's list of the rows that upgrades have changed, or recoveries of neighbours. Lines are added to its end. */
 final class UpgradeList {
     private static final Logger LOG = Logger.getLogger("store");
     private static final int CHARS_AT_ONCE = 1 << 20;
 
     private final Path file;
+    private final String cause;
     private final StringBuilder unwritten = new StringBuilder();
     private boolean isAnnounced;
 
-    UpgradeList(Path file) {
+    /** @param cause such as "the upgrade" */
+    UpgradeList(Path file, String cause) {
+        this.cause = cause;
         this.file = file;
     }
 
@@ -63,7 +66,7 @@ final class UpgradeList {
         }
         if (!isAnnounced) {
             isAnnounced = true;
-            LOG.warning(file + " lists the rows that have changed with the upgrade");
+            LOG.warning(file + " lists the rows that have changed with " + cause);
         }
     }
 

@@ -4,9 +4,11 @@ import com.google.common.base.Splitter;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.crosswalk.host.driver.Keeper;
+import org.crosswalk.host.json.ValueJson;
 import org.crosswalk.model.api.Dependents;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Value;
 
 /** Counts, for the preview of a change, what a stretch of a table would lose with some mappings. */
 record DependentsEndpoint(Peer peer, Keeper keeper) implements ApiRoute.Endpoint {
@@ -28,6 +30,15 @@ record DependentsEndpoint(Peer peer, Keeper keeper) implements ApiRoute.Endpoint
                         out.writeStartObject();
                         out.writeNumberField("rows", found.rows());
                         out.writeNumberField("values", found.values());
+                        out.writeObjectFieldStart("held");
+                        for (int column : found.held().keySet()) {
+                            out.writeArrayFieldStart(table.columns().get(column).name());
+                            for (Value value : found.held().get(column)) {
+                                ValueJson.write(out, value);
+                            }
+                            out.writeEndArray();
+                        }
+                        out.writeEndObject();
                         if (found.next() != null) {
                             out.writeStringField("next", found.next());
                         }

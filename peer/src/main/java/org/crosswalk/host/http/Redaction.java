@@ -29,6 +29,7 @@ final class Redaction {
             "stale",
             "missing_row",
             "duplicate_key",
+            "kept_elsewhere",
             "id_reused",
             "cannot_undo");
 

@@ -60,6 +60,11 @@ public final class Loop extends SingleThreadIoEventLoop {
         terminationFuture().addListener(_ -> clients.close());
     }
 
+    /** The processor time of the thread that takes the turns. Any thread may ask. */
+    public long workerTimeNs() {
+        return worker instanceof Thread thread ? Math.max(0, THREADS.getThreadCpuTime(thread.threadId())) : 0;
+    }
+
     private static Selector openSelector() {
         try {
             return Selector.open();

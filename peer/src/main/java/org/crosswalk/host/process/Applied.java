@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -325,12 +326,22 @@ public record Applied(Path folder) {
         }
     }
 
-    /** A bundle takes an edition as it was made, and a peer that recovers needs that to go on. */
     public void requireKeptRowsAreSafe(DefinitionChange change, boolean keepsRows) throws IOException {
-        AppliedFile.Contents own = record();
-        if (!isBundle() && withBrought(own).equals(own)) {
+        if (isMadeHere()) {
             KeptSources.requireReady(folder, change, keepsRows);
         }
+    }
+
+    public void requireNoRegradeIsHeld(DefinitionChange change, Consumer<String> warnings) throws IOException {
+        if (isMadeHere()) {
+            HeldRegrades.requireNone(folder, change, warnings);
+        }
+    }
+
+    /** A bundle takes an edition as it was made. A peer needs that to go on with a recovery, or to hear what lifts a hold. */
+    private boolean isMadeHere() throws IOException {
+        AppliedFile.Contents own = record();
+        return !isBundle() && withBrought(own).equals(own);
     }
 
     /** A folder that is put back from an old copy would give out the numbers of its lost editions again. */

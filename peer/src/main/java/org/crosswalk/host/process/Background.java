@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -103,6 +104,17 @@ record Background(Path folder, String name) {
     /** A process that has ended has no command line, even while nobody has collected its exit code. */
     boolean is(ProcessHandle process) {
         return process.info().commandLine().orElse("").contains(" " + marker() + " ");
+    }
+
+    /** None, if that cannot be told. */
+    Duration processorTime() {
+        try {
+            return process()
+                    .flatMap(running -> running.info().totalCpuDuration())
+                    .orElse(Duration.ZERO);
+        } catch (IOException _) {
+            return Duration.ZERO;
+        }
     }
 
     long logSize() throws IOException {

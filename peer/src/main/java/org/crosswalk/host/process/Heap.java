@@ -13,11 +13,11 @@ final class Heap {
     private long collectedToBytes;
     private long dueAtNs = System.nanoTime();
 
-    /** Collects if the heap has grown by half, and now and then while it stays large. */
-    void shrinkIfSlack() {
+    /** Collects if the heap has grown by half, and now and then while it stays large and the peer has time for that. */
+    void shrinkIfSlack(boolean isStrained) {
         long bytes = Runtime.getRuntime().totalMemory();
         boolean hasGrown = bytes > collectedToBytes * 3 / 2;
-        if (bytes > SMALL_BYTES && (hasGrown || System.nanoTime() - dueAtNs > 0)) {
+        if (bytes > SMALL_BYTES && (hasGrown || (!isStrained && System.nanoTime() - dueAtNs > 0))) {
             System.gc();
             collectedToBytes = Runtime.getRuntime().totalMemory();
             // What a burst of work still holds will soon be let go.

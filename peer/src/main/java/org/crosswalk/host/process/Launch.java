@@ -92,6 +92,7 @@ public record Launch(@Nullable Sources sources, Network network, String warning,
             Applied.requireNoneRenamed(change);
             List<String> unasked = new ArrayList<>();
             Misfits.requireNone(folder, change, unasked::add);
+            applied.requireNoRegradeIsHeld(change, unasked::add);
             return isAdding
                     ? new Launch(edited, edited.read(), String.join(" ", unasked), false)
                     : new Launch(

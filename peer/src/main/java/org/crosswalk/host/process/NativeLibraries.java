@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.util.internal.PlatformDependent;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.JarURLConnection;
@@ -49,16 +50,20 @@ public final class NativeLibraries {
     }
 
     /**
-     * Options that spare another JVM some of this work. BoringSSL can be shared only in this way; otherwise Netty
-     * unpacks it for the process, and deletes the file at once.
+     * Options that spare another JVM some of this work. BoringSSL and LZ4 can be shared only in this way; otherwise
+     * their libraries unpack them for the process, and delete the files.
      */
     static List<String> jvmOptions() throws IOException {
         String os = PlatformDependent.normalizedOs();
         String tls = "libnetty_tcnative_" + os + "_" + PlatformDependent.normalizedArch()
                 + (os.equals("osx") ? ".jnilib" : ".so");
+        String lz4 = System.mapLibraryName("lz4-java");
+        String lz4InJar = "/net/jpountz/util/%s/%s/%s"
+                .formatted(os.equals("osx") ? "darwin" : os, System.getProperty("os.arch"), lz4);
         return List.of(
                 "-D" + SQLITE_FOLDER + "=" + unpackSqlite(),
-                "-Djava.library.path=" + unpack("/META-INF/native/" + tls, tls));
+                "-Djava.library.path=" + unpack("/META-INF/native/" + tls, tls) + File.pathSeparator
+                        + unpack(lz4InJar, lz4));
     }
 
     private static Path unpackSqlite() throws IOException {

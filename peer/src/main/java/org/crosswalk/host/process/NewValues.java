@@ -4,8 +4,10 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.graph.Traverser;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -25,7 +27,10 @@ import org.crosswalk.model.value.Type;
  * says which row it is, or by which a mapping selects.
  */
 final class NewValues {
-    private record Place(String peer, String table, int column) {
+    /** A column whose values go through a formula that is changed in this mapping. */
+    record Rescaled(String mapping, Place place, boolean isInTheHead) {}
+
+    record Place(String peer, String table, int column) {
         Table tableIn(Network network) {
             return Objects.requireNonNull(network.peer(peer).tables().get(table));
         }
@@ -43,6 +48,7 @@ final class NewValues {
 
     private final ListMultimap<String, Mapping> now;
     private final SortedSet<String> removals = new TreeSet<>();
+    private final Set<Rescaled> rescaled = new LinkedHashSet<>();
 
     private NewValues(DefinitionChange change) {
         before = change.before();
@@ -60,6 +66,12 @@ final class NewValues {
         NewValues values = new NewValues(change);
         values.old.values().forEach(values::compare);
         return values.removals;
+    }
+
+    static Set<Rescaled> rescaled(DefinitionChange change) {
+        NewValues values = new NewValues(change);
+        values.old.values().forEach(values::compare);
+        return values.rescaled;
     }
 
     private void compare(Mapping mapping) {
@@ -82,6 +94,11 @@ final class NewValues {
                         .orElseGet(() -> hasNewDefault(place));
                 if (isNew || computedAnew.contains(column)) {
                     follow(place, mapping);
+                }
+                if (computedAnew.contains(column)
+                        && terms(List.of(head), place).findAny().isPresent()) {
+                    flowFrom(place, mapping)
+                            .forEach(next -> rescaled.add(new Rescaled(mapping.name(), next, next.equals(place))));
                 }
             }
         }
@@ -136,14 +153,18 @@ final class NewValues {
     }
 
     /** An echo changes nothing in the tables that it came from. */
-    private void follow(Place first, Mapping cause) {
+    private Iterable<Place> flowFrom(Place first, Mapping cause) {
         Traverser<Place> flow = Traverser.forGraph(place -> old.get(place.peer).stream()
                 .flatMap(reader -> fedBy(place, reader))
                 .filter(next -> !next.peer.equals(cause.source())
                         || cause.body().stream()
                                 .noneMatch(atom -> atom.table().name().equals(next.table)))
                 .toList());
-        for (Place place : flow.breadthFirst(first)) {
+        return flow.breadthFirst(first);
+    }
+
+    private void follow(Place first, Mapping cause) {
+        for (Place place : flowFrom(first, cause)) {
             String name = String.join(
                     ".",
                     place.peer,

@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.logging.Logger;
 
-/** Has a serving peer's {@link HotMethods} optimised one after another, on {@link SpareCores}. See journal/optimising-a-crowd.md. */
+/** Has a peer's {@link HotMethods} optimised one after another, on {@link SpareCores} or while it is strained. See journal/optimising-a-crowd.md. */
 final class Optimiser {
     private static final Logger LOG = Logger.getLogger("peer");
 
@@ -18,24 +18,60 @@ final class Optimiser {
 
     private static final int PROFILES_AT_ONCE = 50;
 
+    /** About so much of a core goes into one peer. */
+    static final Duration USUAL_WORK = Duration.ofSeconds(25);
+
+    private static final String DELAY = "crosswalk.optimiseAfterSeconds";
+
     private final SpareCores cores =
             new SpareCores(SpareCores.LOAD, Runtime.getRuntime().availableProcessors());
+    private final Duration delay = Duration.ofSeconds(Long.getLong(DELAY, 1));
+    private final EngineLoad load;
+    private volatile boolean isServing;
     private long burstEndsNs = System.nanoTime();
 
-    private Optimiser() {}
+    Optimiser(EngineLoad load) {
+        this.load = load;
+    }
 
-    /** For a peer that has begun to serve. It does nothing in a JVM that takes no requests. */
-    static void start() {
+    /** The option for a peer that leaves the spare cores to busier ones for so long. With no delay, it begins while its crowd starts. */
+    static String after(Duration delay) {
+        return "-D" + DELAY + "=" + delay.toSeconds();
+    }
+
+    /** For a peer that waits for its crowd. */
+    void whileStarting() {
+        if (delay.isZero()) {
+            start();
+        }
+    }
+
+    void whileServing() {
+        isServing = true;
+        if (!delay.isZero()) {
+            start();
+        }
+    }
+
+    /** It does nothing in a JVM that takes no requests. */
+    private void start() {
         if (Compilers.takeRequests()) {
             Compilers.handBack();
             ClassCache.inUse()
                     .ifPresent(cache ->
-                            Thread.ofPlatform().name("optimiser").daemon().start(() -> new Optimiser().run(cache)));
+                            Thread.ofPlatform().name("optimiser").daemon().start(() -> run(cache)));
         }
+    }
+
+    private boolean isUrgent() {
+        return !isServing || load.isStrained();
     }
 
     private void run(Path cache) {
         try {
+            for (long left = delay.toSeconds(); left > 0 && !isUrgent(); left--) {
+                Thread.sleep(Duration.ofSeconds(1));
+            }
             List<String> lines = Files.readAllLines(HotMethods.listOf(cache));
             for (List<String> some : Lists.partition(lines, PROFILES_AT_ONCE)) {
                 awaitTurn();
@@ -58,17 +94,19 @@ final class Optimiser {
         }
     }
 
-    /** Only full collections do that, and it takes two of them. */
+    /** Only full collections do that, and it takes two of them. A strained peer has no time for those. */
     private void freeReplacedCode() throws IOException, InterruptedException {
         for (int i = 0; i < 2; i++) {
-            cores.await();
-            System.gc();
+            cores.await(this::isUrgent);
+            if (!load.isStrained()) {
+                System.gc();
+            }
         }
     }
 
     private void awaitTurn() throws IOException, InterruptedException {
         if (System.nanoTime() - burstEndsNs > 0) {
-            cores.await();
+            cores.await(this::isUrgent);
             burstEndsNs = System.nanoTime() + BURST.toNanos();
         }
     }

@@ -67,6 +67,11 @@ public final class RunningPeer implements AutoCloseable {
         api = Api.listen(network.peer(name).api(), keyring, sockets);
     }
 
+    /** See {@link EngineLoad}. */
+    long engineTimeNs() {
+        return links.loop().workerTimeNs();
+    }
+
     /** Returns once the peer answers. */
     public static RunningPeer start(Path networkFolder, Network network, String name, Path dataFolder)
             throws IOException, InterruptedException {

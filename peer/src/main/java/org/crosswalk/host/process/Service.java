@@ -28,6 +28,8 @@ public final class Service implements AutoCloseable {
     private final String name;
     private final Path data;
     private final @Nullable Standing standing = Shares.isThisInACrowd() ? new Standing() : null;
+    private final EngineLoad load = new EngineLoad();
+    private final Optimiser optimiser = new Optimiser(load);
 
     private Compiled running;
     private Network network;
@@ -53,6 +55,7 @@ public final class Service implements AutoCloseable {
         seen = running.version();
         if (standing != null) {
             WarmUp.run();
+            optimiser.whileStarting();
             Background.awaitTheOthers();
         }
         peer = RunningPeer.start(folder, network, name, data);
@@ -74,12 +77,13 @@ public final class Service implements AutoCloseable {
 
     /** Returns true when the peer is closed or retired, and false if it can no longer be watched. */
     public boolean run() throws IOException, InterruptedException {
-        Optimiser.start();
+        optimiser.whileServing();
         Heap heap = new Heap();
         while (!peer.awaitEnd(Duration.ofSeconds(1))) {
             follow();
             endUpgrade();
-            heap.shrinkIfSlack();
+            load.look(System.nanoTime(), peer.engineTimeNs());
+            heap.shrinkIfSlack(load.isStrained());
             if (standing != null) {
                 standing.adjust();
             }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds moments at which the machine has cores that nobody wants. Peers need no agreement for that: each looks at a random time, and
@@ -28,10 +29,14 @@ final class SpareCores {
         mostRunning = Math.max(1, cores * MOST_IN_USE);
     }
 
-    void await() throws IOException, InterruptedException {
-        do {
+    /** Returns when there is one, or when the work is too urgent to wait. */
+    void await(BooleanSupplier isUrgent) throws IOException, InterruptedException {
+        while (!isUrgent.getAsBoolean()) {
             Thread.sleep(ThreadLocalRandom.current().nextLong(longestPauseMs + 1));
-        } while (!look());
+            if (look()) {
+                return;
+            }
+        }
     }
 
     /** Whether there is a core to spare just now. */

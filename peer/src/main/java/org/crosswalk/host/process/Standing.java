@@ -12,13 +12,13 @@ import java.nio.file.Path;
  */
 final class Standing {
     private static final Path SESSION = Path.of("/proc/self/autogroup");
-    private static final int NICEST = 10;
+    private static final int NICEST = 15;
 
     /** Half the use gives a third of the claim. */
     private static final int NICENESS_FOR_HALF = 5;
 
-    /** A peer that uses this part of a core is not nice at all. */
-    private static final double BUSIEST = 0.3;
+    /** A peer that uses this part of a core is not nice at all. Its compiler and its compactions take their part of that claim. */
+    private static final double BUSIEST = 0.7;
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final Path session;
@@ -43,7 +43,7 @@ final class Standing {
     void adjust(long usedNs) {
         double lately = Math.clamp((usedNs - lastUsedNs) / 1e9, 0, 1);
         lastUsedNs = usedNs;
-        busy += (lately - busy) / (lately > busy ? 3 : 6);
+        busy += (lately - busy) / (lately > busy ? 2 : 6);
         int wanted = Math.clamp(Math.round(NICENESS_FOR_HALF * Math.log(BUSIEST / busy) / Math.log(2)), 0, NICEST);
         if (Math.abs(wanted - niceness) > 1) {
             set(wanted);

@@ -3,6 +3,7 @@ package org.crosswalk.host.process;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,13 +23,13 @@ import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.credentials.PrivateFiles;
 import org.crosswalk.host.rocks.DataFolder;
+import org.crosswalk.host.rocks.RocksStore;
 import org.crosswalk.model.network.Network;
 
 /** Starts peers in the background, a few at a time, and waits until they answer. */
 public final class Starter {
     private static final String LOCK = ".up-lock";
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final Duration START_LIMIT = Duration.ofMinutes(2);
     private static final Duration CALL_LIMIT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(100);
 
@@ -85,11 +86,12 @@ public final class Starter {
         List<String> shared = ClassCache.addTo(ProgramFiles.peerOptions(), peers.size());
         Set<String> together = new TreeSet<>(peers);
         Background.in(folder).forEach(other -> together.add(other.name()));
-        Shares shares = new Shares(network, together, CORES);
+        Shares shares =
+                new Shares(network, Maps.toMap(together, name -> RocksStore.storedBytes(folder.resolve(name))), CORES);
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
             lock.lock();
             CountDownLatch unprepared = new CountDownLatch(Set.copyOf(peers).size());
-            return StatusSurvey.each(peers, name -> {
+            return StatusSurvey.each(peers.stream().sorted(shares.order()).toList(), name -> {
                 try {
                     return start(new Background(folder, name), shares, shared, unprepared);
                 } catch (IOException e) {
@@ -147,14 +149,16 @@ public final class Starter {
 
     private static boolean await(Background peer, Condition condition, BooleanSupplier alive)
             throws IOException, InterruptedException {
-        long deadlineNs = System.nanoTime() + START_LIMIT.toNanos();
+        long beganNs = System.nanoTime();
+        Patience patience = new Patience(peer::processorTime);
         while (alive.getAsBoolean()) {
             if (condition.holds()) {
                 return true;
             }
-            if (System.nanoTime() - deadlineNs > 0) {
+            Duration waited = Duration.ofNanos(System.nanoTime() - beganNs);
+            if (patience.endsAfter(waited)) {
                 throw new IOException(
-                        "it runs, but has not answered in " + START_LIMIT.toSeconds() + " s (see " + peer.log() + ")");
+                        "it runs, but has not answered in " + waited.toSeconds() + " s (see " + peer.log() + ")");
             }
             Thread.sleep(POLL);
         }

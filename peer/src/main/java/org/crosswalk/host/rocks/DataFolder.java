@@ -30,11 +30,20 @@ public final class DataFolder implements AutoCloseable {
     private static final String TABLES = "tables";
     private static final String LOCK = "lock";
     private static final String CHANGED_BY_UPGRADE = "changed-by-upgrade.csv";
+    private static final String CHANGED_BY_RECOVERY = "changed-by-recovery.csv";
     private static final String SCRATCH = ".crosswalk-scratch";
 
     /** The last is what a new file system comes with. */
-    private static final Set<String> OWN_NAMES =
-            Set.of(Label.FILE, STORE, TABLES, LOCK, SCRATCH, Replacement.CONVERTED, CHANGED_BY_UPGRADE, "lost+found");
+    private static final Set<String> OWN_NAMES = Set.of(
+            Label.FILE,
+            STORE,
+            TABLES,
+            LOCK,
+            SCRATCH,
+            Replacement.CONVERTED,
+            CHANGED_BY_UPGRADE,
+            CHANGED_BY_RECOVERY,
+            "lost+found");
 
     private final Path path;
     private final FileChannel lock;
@@ -221,6 +230,11 @@ public final class DataFolder implements AutoCloseable {
     /** The list of the rows that an upgrade has changed, if it has changed any. */
     public Path changedByUpgrade() {
         return path.resolve(CHANGED_BY_UPGRADE);
+    }
+
+    /** The same for the recovery of a neighbour whose rows are kept here. */
+    public Path changedByRecovery() {
+        return path.resolve(CHANGED_BY_RECOVERY);
     }
 
     /** Whoever uses the scratch folder of a running peer holds this. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.host.credentials.PrivateFiles;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +54,13 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         RocksDB.loadLibrary();
         PrivateFiles.restrict(PrivateFiles.createFolder(folder));
         NativePath path = new NativePath(folder);
-        Tuning tuning = new Tuning();
+        Tuning tuning = new Tuning(storedBytes(folder));
         RocksDB db = null;
         try {
             List<byte[]> unflushed = readUnflushed(tuning, folder, path);
             db = RocksDB.open(tuning.options, path.path().toString());
             for (byte[] batch : unflushed) {
-                apply(db, tuning, batch);
+                apply(db, tuning, LoggedBatch.packed(batch));
             }
             try (FlushOptions waiting = new FlushOptions().setWaitForFlush(true)) {
                 db.flush(waiting);
@@ -72,6 +74,16 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
             tuning.close();
             path.close();
             throw StoreException.of(e);
+        }
+    }
+
+    /** What RocksDB has flushed into this folder, or one below it. It needs no lock, and is 0 for a folder that is missing. */
+    public static long storedBytes(Path folder) {
+        try (Stream<Path> tables =
+                Files.find(folder, 2, (file, _) -> file.toString().endsWith(".sst"))) {
+            return tables.mapToLong(file -> file.toFile().length()).sum();
+        } catch (IOException | UncheckedIOException _) {
+            return 0;
         }
     }
 
@@ -158,7 +170,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         retireCursors();
         byte[] batch = PackedBatch.of(log.nextNumber(), writes);
         try {
-            log.append(batch);
+            log.append(LoggedBatch.of(batch));
             apply(db, tuning, batch);
             if (log.isSegmentFull()) {
                 log.roll(lastFlushed(db, tuning));

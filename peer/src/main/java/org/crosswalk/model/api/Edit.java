@@ -92,12 +92,12 @@ public sealed interface Edit {
         public static final Terms USUAL = new Terms(false, null, null, List.of(), 0);
 
         public static Terms in(List<Edit> edits) {
-            return edits.reversed().stream()
-                    .takeWhile(edit -> !(edit instanceof OfRow))
-                    .filter(Terms.class::isInstance)
-                    .map(Terms.class::cast)
-                    .findFirst()
-                    .orElse(USUAL);
+            for (int at = edits.size() - 1; at >= 0 && !(edits.get(at) instanceof OfRow); at--) {
+                if (edits.get(at) instanceof Terms terms) {
+                    return terms;
+                }
+            }
+            return USUAL;
         }
     }
 

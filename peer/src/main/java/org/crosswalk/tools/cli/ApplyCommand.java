@@ -73,6 +73,7 @@ final class ApplyCommand implements Callable<Integer> {
             new ChangePreview(network.folder, change, keepsRows, all, out).print();
             applied.requireSafe(change);
             Misfits.requireNone(network.folder, change, out::println);
+            applied.requireNoRegradeIsHeld(change, out::println);
         }
         if (preview) {
             return 0;

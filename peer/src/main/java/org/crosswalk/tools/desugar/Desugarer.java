@@ -16,6 +16,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
 import java.lang.classfile.attribute.NestHostAttribute;
 import java.lang.classfile.attribute.NestMembersAttribute;
 import java.lang.classfile.attribute.RuntimeVisibleTypeAnnotationsAttribute;
@@ -29,16 +30,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * Copies a folder of classes, and gives each lambda, each switch on types, and each record's {@code equals} and {@code hashCode} a
  * plain class. The JVM's first compiler calls into the JVM for each capturing lambda, and through chains of method handles for the
- * others. See journal/optimising-a-crowd.md.
+ * others. The core also gets {@link IndexedLoops}. See journal/optimising-a-crowd.md.
  */
 public final class Desugarer {
     /** Each new class has a static method of this name, which takes and gives the same as the call that it replaces. */
     static final String ENTRY = "$call";
+
+    /** The packages that get {@link IndexedLoops}. */
+    private static final Pattern ONE_THREAD = Pattern.compile("org\\.crosswalk\\.(core|model)\\b.*");
 
     private final ClassFile format;
 
@@ -95,7 +100,17 @@ public final class Desugarer {
                 .orElse(owner);
         byte[] rewritten = format.transformClass(
                 model, ClassTransform.transformingMethodBodies((code, element) -> copy(element, code, owner, host)));
-        classes.put(owner, rewritten);
+        classes.put(owner, ONE_THREAD.matcher(owner.packageName()).matches() ? withIndexedLoops(rewritten) : rewritten);
+    }
+
+    private byte[] withIndexedLoops(byte[] bytes) {
+        return format.transformClass(format.parse(bytes), ClassTransform.transformingMethods((method, element) -> {
+            if (element instanceof CodeModel body) {
+                method.transformCode(body, new IndexedLoops(body));
+            } else {
+                method.with(element);
+            }
+        }));
     }
 
     private void copy(CodeElement element, CodeBuilder code, ClassDesc owner, ClassDesc host) {

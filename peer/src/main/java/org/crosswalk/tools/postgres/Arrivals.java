@@ -25,11 +25,13 @@ final class Arrivals {
     private final RowWriter writer;
     private final RemoteTables remote;
     private final Placeholders placeholders;
+    private final Set<Consent> consents;
 
     /** What either side has yet to take, beside the outbox. The held arrivals come before those in the inbox. */
     record Lanes(RefusedTransactions heldCommits, RefusedTransactions heldArrivals, Inbox inbox) {}
 
-    Arrivals(Outbox outbox, PeerFeed feed, Lanes lanes, PeerWriter toPeer, RowWriter writer) {
+    Arrivals(Outbox outbox, PeerFeed feed, Lanes lanes, PeerWriter toPeer, RowWriter writer, Set<Consent> consents) {
+        this.consents = consents;
         this.outbox = outbox;
         this.feed = feed;
         this.lanes = lanes;
@@ -214,7 +216,6 @@ final class Arrivals {
     private void compareAll(WatchedConnections connections, Reporter reporter)
             throws SQLException, IOException, InterruptedException {
         session.run("UPDATE crosswalk.state SET event = NULL");
-        lanes.heldArrivals.clear();
         session.commit();
         PeerRows rows = new PeerRows(remote);
         for (SharedTable shared : installation.tables().values()) {
@@ -235,7 +236,7 @@ final class Arrivals {
             feed.read();
             fillIds();
             copy.update(feed.pending().latest());
-            copy.writeDifferences(session, lanes, writer, reporter);
+            copy.writeDifferences(session, lanes, writer, reporter, consents);
         }
         endRound(heard);
     }

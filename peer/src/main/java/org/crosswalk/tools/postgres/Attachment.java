@@ -134,7 +134,7 @@ public record Attachment(
         try (PeerFeed feed = new PeerFeed(remote, installation)) {
             List<Lane> waiting = List.of(lanes.heldArrivals(), lanes.inbox());
             PeerWriter toPeer = new PeerWriter(remote, outbox, feed, waiting);
-            Arrivals arrivals = new Arrivals(outbox, feed, lanes, toPeer, toDatabase);
+            Arrivals arrivals = new Arrivals(outbox, feed, lanes, toPeer, toDatabase, consents);
             arrivals.resume();
             new PeerLosses(remote.client()).makeGood(outbox);
 
@@ -163,6 +163,7 @@ public record Attachment(
                     Status status = remote.client().status();
                     feed.requireUnbroken();
                     outbox.prune(status.links().isEmpty() ? 0 : status.onOneDisk());
+                    toPeer.lateCommits().listWhatTheyHavePassed();
                     reporter.save(session);
                 }
                 session.commit();

@@ -121,12 +121,7 @@ final class Capture implements Lane {
             throws SQLException, IOException, InterruptedException {
         Pairing pairing = new Pairing(
                 session, shared -> shared, shared -> Pairing.inPostgres(shared, trail.wasTruncated(shared)), trail);
-        Differences differences = new Differences(session, installation, pairing, part -> {
-            Changes whole = Changes.inTurn(part);
-            session.writeBases(whole.list());
-            // Beside a whole log, the differences are mostly one commit, such as a reload. So a refusal holds them all.
-            outbox.add(UUID.randomUUID(), source == Outbox.Source.APPLICATIONS ? List.of(whole) : part, source);
-        });
+        Differences differences = new Differences(session, installation, pairing);
         if (source == Outbox.Source.FIRST_COPY) {
             differences.inSmallParts();
         } else if (!consents.contains(Consent.PAIR_BY_NAMES)) {
@@ -134,7 +129,12 @@ final class Capture implements Lane {
             differences.checkedBy((shared, pairs) ->
                     new DoubtfulPairs(outbox, peer, trail, leftToTheSteps, shared, pairs).requireNone());
         }
-        int parts = differences.read("Reading PostgreSQL", reporter);
+        int parts = differences.read("Reading PostgreSQL", reporter, part -> {
+            Changes whole = Changes.inTurn(part);
+            session.writeBases(whole.list());
+            // Nothing says which of the differences were one commit. So a refusal holds them all.
+            outbox.add(UUID.randomUUID(), source == Outbox.Source.FIRST_COPY ? part : List.of(whole), source);
+        });
         // A first copy is no commit of anybody's, and other campuses may show it as it comes.
         boolean isInParts = parts > 1 && source != Outbox.Source.FIRST_COPY;
         if (isInParts && !consents.contains(Consent.IN_PARTS)) {

@@ -154,8 +154,9 @@ final class CommitRun {
             byte[] body = Json.bytes(out -> {
                 out.writeStartArray();
                 for (int i = 0; i < run.size(); i++) {
-                    long waitedMs =
-                            changes.get(i).freesAName() ? 0 : batches.get(i).waitedMs();
+                    long waitedMs = changes.get(i).freesAName()
+                            ? 0
+                            : Outbox.waitedMs(batches.get(i).time());
                     Edit.Terms terms = new Edit.Terms(true, isInParts ? true : null, step, List.of(), waitedMs);
                     RemoteTables.write(out, batches.get(i).id().toString(), null, terms, run.get(i));
                 }

@@ -41,7 +41,6 @@ final class Differences {
     private final Session session;
     private final List<SharedTable> tables;
     private final Pairing pairing;
-    private final Reader reader;
     private final List<Changes> waiting = new ArrayList<>();
     private final int rowsOfAPart;
 
@@ -49,12 +48,12 @@ final class Differences {
     private double room;
     private long done;
     private int parts;
+    private boolean isInParts;
 
-    Differences(Session session, Installation installation, Pairing pairing, Reader reader) {
+    Differences(Session session, Installation installation, Pairing pairing) {
         this.session = session;
         this.tables = List.copyOf(installation.tables().values());
         this.pairing = pairing;
-        this.reader = reader;
         room = installation.mostRows();
         rowsOfAPart = Math.min(ROWS_A_PART, installation.mostRows());
     }
@@ -69,8 +68,13 @@ final class Differences {
         check = ofPairs;
     }
 
+    /** Whether the part that is being read may not be the only one. */
+    boolean isInParts() {
+        return isInParts;
+    }
+
     /** Gives the number of parts. */
-    int read(String activity, Reporter reporter) throws SQLException, IOException, InterruptedException {
+    int read(String activity, Reporter reporter, Reader reader) throws SQLException, IOException, InterruptedException {
         SequencedMap<SharedTable, String> pairs = new LinkedHashMap<>();
         long count = 0;
         for (SharedTable shared : tables) {
@@ -91,7 +95,7 @@ final class Differences {
                 List.of(Pass.LATE_REFERENCES))) {
             for (var table : (passes.contains(Pass.DELETES) ? pairs.reversed() : pairs).entrySet()) {
                 for (Pass pass : passes) {
-                    read(pass, table.getKey(), table.getValue(), progress);
+                    read(pass, table.getKey(), table.getValue(), progress, reader);
                 }
             }
         }
@@ -142,7 +146,7 @@ final class Differences {
                 .toList();
     }
 
-    private void read(Pass pass, SharedTable shared, String pairs, Runnable progress)
+    private void read(Pass pass, SharedTable shared, String pairs, Runnable progress, Reader reader)
             throws SQLException, IOException, InterruptedException {
         List<Integer> late = lateColumns(shared);
         if (pass == Pass.LATE_REFERENCES && late.isEmpty()) {
@@ -163,22 +167,23 @@ final class Differences {
                 if (pass == Pass.CHAINS_OF_MOVES) {
                     chains.add(change);
                 } else {
-                    add(List.of(change));
+                    add(List.of(change), reader);
                 }
                 done += pass == Pass.LATE_REFERENCES ? 0 : 1;
                 progress.run();
             }
         }
-        add(chains);
+        add(chains, reader);
     }
 
-    private void add(List<RowChange> piece) throws SQLException, IOException, InterruptedException {
+    private void add(List<RowChange> piece, Reader reader) throws SQLException, IOException, InterruptedException {
         if (!piece.stream().allMatch(RowChange::isEmpty)) {
             waiting.add(Changes.of(piece));
             piece.forEach(
                     change -> room -= Math.max(RowChange.weight(change.before()), RowChange.weight(change.after())));
         }
         if (room < 0) {
+            isInParts = true;
             for (List<Changes> part : Lists.partition(waiting, rowsOfAPart)) {
                 reader.read(part);
                 parts++;

@@ -172,8 +172,8 @@ final class DoubtfulPairs {
     }
 
     /**
-     * Ordinary work looks like that too. So it counts only beside a new id, or where the peer has something for the row that the database has
-     * not seen.
+     * Without the log, a row that has none of its texts may be somebody else. A delete and an insert mix nobody up, so they count only where the
+     * peer has something for the row that the database has not seen.
      */
     private void findReplaced() throws SQLException, IOException {
         try (ResultSet rows = session.open(PERHAPS_REPLACED.formatted(
@@ -197,7 +197,7 @@ final class DoubtfulPairs {
                     if (!Collections.disjoint(
                             leftToTheSteps, pair.with(null, pair.before()).newParents())) {
                         leftToTheSteps.add(pair.key());
-                    } else if ((pair.isMove() && keepsItsIds) || unseen.contains(pair.key())) {
+                    } else if ((pair.isUpdate() && lacksTheLog) || unseen.contains(pair.key())) {
                         List<Value> itsName = SharedTable.pick(Objects.requireNonNull(pair.before()), name);
                         String row = shared.table().describe(name, itsName);
                         doubt(

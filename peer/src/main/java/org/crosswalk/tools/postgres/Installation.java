@@ -40,7 +40,11 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
             CREATE TABLE IF NOT EXISTS crosswalk.inbox (id uuid PRIMARY KEY, number bigserial, changes text);
             CREATE TABLE IF NOT EXISTS crosswalk.held (id uuid PRIMARY KEY, number bigserial, since timestamptz DEFAULT now(),
               refused_by text, reason text, changes text);
-            CREATE TABLE IF NOT EXISTS crosswalk.orphaned (id uuid PRIMARY KEY, since timestamptz DEFAULT now(), changes text)""";
+            CREATE TABLE IF NOT EXISTS crosswalk.orphaned (id uuid PRIMARY KEY, since timestamptz DEFAULT now(), changes text);
+            ALTER TABLE crosswalk.orphaned ADD IF NOT EXISTS reason text;
+            CREATE TABLE IF NOT EXISTS crosswalk.late (number bigserial PRIMARY KEY, since timestamptz DEFAULT now(), due timestamptz DEFAULT now(),
+              transaction text, made_ms bigint, change text);
+            CREATE INDEX IF NOT EXISTS late_due ON crosswalk.late (due)""";
 
     private static final String LACKS = """
             SELECT CASE WHEN current_setting('server_version_num')::int < 140000 THEN 'attach needs PostgreSQL 14 or later'
@@ -124,9 +128,7 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
             throw new SQLException("another attach is running on this database", e.getSQLState(), e);
         }
         // Its ALTER TABLE would wait for a running pg_dump.
-        if (session.texts(
-                        "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass('crosswalk.state') AND attname = 'seen'")
-                .isEmpty()) {
+        if (session.texts("SELECT to_regclass('crosswalk.late')").isEmpty()) {
             session.run(SCHEMA);
         }
         // A dump that is restored beside its original has that one's slot.

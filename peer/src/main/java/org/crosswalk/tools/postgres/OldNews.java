@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class OldNews {
     private final Outbox outbox;
     private final PeerRows peer;
+    private final PastMoves pastMoves;
     private final PeerFeed feed;
     private final List<Lane> arrivals;
 
@@ -31,11 +32,15 @@ final class OldNews {
         this.arrivals = arrivals;
         this.outbox = outbox;
         peer = new PeerRows(remote);
+        pastMoves = new PastMoves(peer);
     }
 
-    /** What the peer has had of a batch from a lost log, and then what it has not. Only that is sent, or held. */
+    /** What the peer has had of a batch from a lost log, and then what it has not. Only that is sent, or held, and as one transaction. */
     List<Outbox.Part> sort(List<Changes> pieces, UUID id) throws SQLException, IOException, InterruptedException {
         feed.read();
+        if (!feed.isOpen()) {
+            pastMoves.recallForgottenMoves(outbox);
+        }
         ForgottenSteps.Match match =
                 feed.pending().forgotten().match(Changes.inTurn(pieces), outbox.installation(), this::onward);
         List<RowChange> all = match.changes().list();
@@ -65,19 +70,13 @@ final class OldNews {
             }
         }
         outbox.noteOutdated(id, outdated);
-        List<RowChange> news = Streams.zip(
-                        old.stream(), all.stream(), (sent, change) -> change.with(sent.after(), change.after()))
-                .toList();
+        Changes news = Changes.of(
+                Streams.zip(old.stream(), all.stream(), (sent, change) -> change.with(sent.after(), change.after()))
+                        .filter(change -> !change.isEmpty())
+                        .toList());
         return List.of(
                 new Outbox.Part(Changes.of(old).pieces(outbox.installation()), Outbox.Source.FORGOTTEN),
-                new Outbox.Part(
-                        asOneOrInPieces(
-                                Changes.of(Iterables.filter(news, change -> !change.isEmpty())), pieces.size() == 1),
-                        Outbox.Source.APPLICATIONS));
-    }
-
-    private List<Changes> asOneOrInPieces(Changes changes, boolean isOneCommit) {
-        return isOneCommit && !changes.isEmpty() ? List.of(changes) : changes.pieces(outbox.installation());
+                new Outbox.Part(news.isEmpty() ? List.of() : List.of(news), Outbox.Source.APPLICATIONS));
     }
 
     private RowKey onward(RowKey key) {
@@ -89,9 +88,15 @@ final class OldNews {
         return now;
     }
 
-    /** What the transactions that the database has forgotten did to a row. Without the stream, that is all which they did under its key. */
+    /** What the transactions that the database has forgotten did to a row. Without the stream, that is all which they did under its key, unless it has left that. */
     private List<RowChange> forgottenOf(RowChange change, PeerLives.@Nullable Life life)
             throws SQLException, IOException {
+        if (!feed.isOpen() && change.isMove()) {
+            List<PeerRows.Past> changes = pastMoves
+                    .lifeOf(change.shared(), Objects.requireNonNull(change.before()))
+                    .changes();
+            return forgottenIn(Iterables.skip(changes, 1));
+        }
         if (life == null) {
             boolean isAnothers = feed.pending().lifeOf(change.key()) instanceof PeerLives.Life other && other.isNew;
             return feed.isOpen() && (change.before() != null || isAnothers)
@@ -118,8 +123,12 @@ final class OldNews {
     }
 
     private List<RowChange> forgottenAt(RowKey key) throws SQLException, IOException {
+        return forgottenIn(peer.history(outbox.installation().table(key.table()), key));
+    }
+
+    private List<RowChange> forgottenIn(Iterable<PeerRows.Past> history) throws SQLException {
         List<RowChange> forgotten = new ArrayList<>();
-        for (PeerRows.Past past : peer.history(outbox.installation().table(key.table()), key)) {
+        for (PeerRows.Past past : history) {
             if (isForgotten(past.transaction())) {
                 forgotten.add(past.change());
             }

@@ -56,12 +56,12 @@ record Outbox(Session session, Installation installation) {
             boolean wasSent,
             Source source,
             String transaction,
-            @Nullable Instant time) {
-        /** The usual delay does not count. */
-        long waitedMs() {
-            long ms = time == null ? 0 : Duration.between(time, Instant.now()).toMillis();
-            return ms < USUAL_DELAY_MS ? 0 : ms;
-        }
+            @Nullable Instant time) {}
+
+    /** The usual delay does not count. */
+    static long waitedMs(@Nullable Instant time) {
+        long ms = time == null ? 0 : Duration.between(time, Instant.now()).toMillis();
+        return ms < USUAL_DELAY_MS ? 0 : ms;
     }
 
     /** A peer's transactions are numbered in their order. Negative for what is no name of one. */

@@ -8,11 +8,13 @@ import com.google.common.collect.HashBiMap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +24,25 @@ final class PastMoves {
 
     /** @param next where the row has gone; null if it is still there, or deleted */
     private record Stay(
-            List<List<Value>> states,
-            PeerRows.Past first,
+            List<PeerRows.Past> entries,
             PeerRows.@Nullable Past end,
             @Nullable RowKey next) {}
+
+    /**
+     * What has become of a row.
+     *
+     * @param changes each starts from the row that the one before has left, so a new key is a move. The first only brings the row
+     * @param now null if it is deleted
+     * @param had how many of the values that it was looked for by it has had
+     */
+    record Life(List<PeerRows.Past> changes, @Nullable List<Value> now, long had) {
+        static final Life UNKNOWN = new Life(List.of(), null, -1);
+
+        @Nullable
+        RowKey key() {
+            return changes.isEmpty() ? null : changes.getLast().change().newKey();
+        }
+    }
 
     private final PeerRows peer;
 
@@ -33,28 +50,92 @@ final class PastMoves {
     private final Cache<List<String>, BiMap<RowKey, RowKey>> moves =
             CacheBuilder.newBuilder().maximumSize(TRANSACTIONS_KEPT).build();
 
+    /** By their keys in the bases, the rows as the peer has had them before moves that were not sent again. */
+    private final Map<RowKey, List<Value>> origins = new HashMap<>();
+
+    private RowSource copy = _ -> Map.of();
+
     PastMoves(PeerRows peer) {
         this.peer = peer;
     }
 
-    /** Null unless it lives on under another key. Of the rows that have had its key, it is the last that has had most of its values. */
-    @Nullable
-    RowKey newKeyOf(SharedTable shared, List<Value> row) throws IOException {
-        RowKey key = shared.keyOf(row);
-        RowKey found = null;
-        long most = -1;
-        for (Stay start : stays(shared, key, row)) {
-            List<List<Value>> states = new ArrayList<>();
-            RowKey now = follow(shared, key, start, states);
-            long had = shared.all().stream()
-                    .filter(i -> states.stream().anyMatch(state -> state.get(i).equals(row.get(i))))
-                    .count();
-            if (had >= most) {
-                most = had;
-                found = now;
+    /** A restored database may have a row under a key that it has never had at the peer, if a second reload was sent with the first. */
+    void recallForgottenMoves(Outbox outbox) throws SQLException, IOException {
+        origins.clear();
+        for (Outbox.Batch batch : outbox.sentInThisRound()) {
+            boolean isForgotten = batch.source() == Outbox.Source.FORGOTTEN;
+            if (isForgotten || !origins.isEmpty()) {
+                Changes changes = Changes.inTurn(outbox.commits(batch.id()));
+                Map<RowKey, List<Value>> moved = new HashMap<>();
+                for (RowChange change : changes.list()) {
+                    if (isForgotten && change.isMove()) {
+                        moved.put(change.newKey(), origins.getOrDefault(change.key(), change.before()));
+                    }
+                }
+                origins.keySet().removeIf(key -> changes.vacates(key) || changes.fills(key));
+                origins.putAll(moved);
             }
         }
-        return key.equals(found) ? null : found;
+    }
+
+    /** Whether a forgotten move has brought a row to this key of the bases. Its values there may be none that the peer has shown. */
+    boolean isReachedByAForgottenMove(RowKey key) {
+        return origins.containsKey(key);
+    }
+
+    /** The peer goes on during a comparison, so its history may lead further than the copy of its tables. */
+    void stopAt(RowSource copyOfThePeer) {
+        copy = copyOfThePeer;
+    }
+
+    /** Null unless it lives on under another key. */
+    @Nullable
+    RowKey newKeyOf(SharedTable shared, List<Value> row) throws SQLException, IOException {
+        RowKey found = keyOf(shared, row);
+        return shared.keyOf(row).equals(found) ? null : found;
+    }
+
+    /** The one that it has in the copy. Null if it is deleted. */
+    @Nullable
+    RowKey keyOf(SharedTable shared, List<Value> row) throws SQLException, IOException {
+        Life life = lifeOf(shared, row);
+        if (life.now != null
+                && life.changes.stream().anyMatch(past -> past.change().isMove())) {
+            List<List<Value>> states = Lists.transform(
+                    life.changes, past -> Objects.requireNonNull(past.change().after()));
+            var copied = copy.find(states.stream()
+                    .map(shared::keyOf)
+                    .filter(RowKey::isReal)
+                    .distinct()
+                    .toList());
+            for (List<Value> state : states.reversed()) {
+                if (copied.get(shared.keyOf(state)) instanceof List<Value> there
+                        && shared.all().stream()
+                                .allMatch(i -> Placeholders.mayShowAs(shared, i, state.get(i), there.get(i)))) {
+                    return shared.keyOf(state);
+                }
+            }
+        }
+        return life.key();
+    }
+
+    /** Of the rows that have had its key, it is the last that has had most of its values. */
+    Life lifeOf(SharedTable shared, List<Value> inBase) throws IOException {
+        List<Value> row = origins.getOrDefault(shared.keyOf(inBase), inBase);
+        Life found = Life.UNKNOWN;
+        for (Stay start : stays(shared, shared.keyOf(row), row)) {
+            List<PeerRows.Past> changes = new ArrayList<>();
+            List<Value> now = follow(shared, start, changes);
+            long had = shared.all().stream()
+                    .filter(i -> changes.stream()
+                            .anyMatch(past -> past.change().after() instanceof List<Value> state
+                                    && state.get(i).equals(row.get(i))))
+                    .count();
+            if (had >= found.had) {
+                found = new Life(changes, now, had);
+            }
+        }
+        return found;
     }
 
     /** The row as it is now, if its key has had no other since it had just these values, or else none at all. Otherwise null. */
@@ -78,28 +159,37 @@ final class PastMoves {
     }
 
     /** Whether the history has the end of this row, and does not lead from there to this key. */
-    boolean hasEndedElsewhereThan(RowKey key, SharedTable shared, List<Value> row) throws IOException {
+    boolean hasEndedElsewhereThan(RowKey key, SharedTable shared, List<Value> row) throws SQLException, IOException {
         return peer.history(shared, shared.keyOf(row)).stream()
                         .anyMatch(past -> past.change().after() == null)
                 && !key.equals(newKeyOf(shared, row));
     }
 
-    /** Gives its key now, or null, and adds the states that it has had. */
-    private @Nullable RowKey follow(SharedTable shared, RowKey key, Stay stay, List<List<Value>> states)
+    /** Gives the row as it is now, or null, and adds its changes. */
+    private @Nullable List<Value> follow(SharedTable shared, Stay stay, List<PeerRows.Past> changes)
             throws IOException {
-        states.addAll(stay.states);
+        stay.entries.forEach(past -> add(changes, past, past.change().after()));
         if (stay.end == null) {
-            return key;
+            return changes.getLast().change().after();
         }
         if (stay.next != null) {
             for (Stay later : stays(shared, stay.next, List.of())) {
-                if (later.first.transaction().equals(stay.end.transaction())
-                        && later.first.time().equals(stay.end.time())) {
-                    return follow(shared, stay.next, later, states);
+                PeerRows.Past first = later.entries.getFirst();
+                if (first.transaction().equals(stay.end.transaction())
+                        && first.time().equals(stay.end.time())) {
+                    return follow(shared, later, changes);
                 }
             }
         }
+        add(changes, stay.end, null);
         return null;
+    }
+
+    private static void add(List<PeerRows.Past> changes, PeerRows.Past past, @Nullable List<Value> after) {
+        List<Value> before =
+                changes.isEmpty() ? null : changes.getLast().change().after();
+        changes.add(
+                new PeerRows.Past(past.transaction(), past.time(), past.change().with(before, after), null, false));
     }
 
     /** The rows that have had a key, since it last showed just these values. */
@@ -111,21 +201,17 @@ final class PastMoves {
                         .lastIndexOf(true));
         List<Stay> stays = new ArrayList<>();
         for (PeerRows.Past past : history.subList(start, history.size())) {
-            if (!stays.isEmpty() && stays.getLast().end == null) {
-                BiMap<RowKey, RowKey> moved = movesBeside(past);
-                if (past.change().after() == null
-                        || past.isReplacement()
-                        || moved.containsKey(key)
-                        || moved.containsValue(key)) {
-                    Stay open = stays.removeLast();
-                    stays.add(new Stay(open.states, open.first, past, moved.get(key)));
-                }
+            if (!stays.isEmpty()
+                    && stays.getLast().end == null
+                    && (past.change().after() == null || past.isReplacement() || past.movedFrom() != null)) {
+                stays.add(new Stay(
+                        stays.removeLast().entries, past, movesBeside(past).get(key)));
             }
-            if (past.change().after() instanceof List<Value> state) {
+            if (past.change().after() != null) {
                 if (stays.isEmpty() || stays.getLast().end != null) {
-                    stays.add(new Stay(new ArrayList<>(), past, null, null));
+                    stays.add(new Stay(new ArrayList<>(), null, null));
                 }
-                stays.getLast().states.add(state);
+                stays.getLast().entries.add(past);
             }
         }
         return stays;

@@ -25,14 +25,14 @@ final class PeerCopy {
     private static final int TRIES_WHILE_OTHERS_WAIT = 5;
 
     private final Session copy;
-    private final PastMoves moves;
+    private final PeerRows peer;
     private final Installation installation;
 
     /** The rows that PostgreSQL cannot store as they are. */
     private final Map<RowKey, List<Value>> unfit = new LinkedHashMap<>();
 
     PeerCopy(Session copy, Installation installation, PeerRows peer) throws SQLException {
-        moves = new PastMoves(peer);
+        this.peer = peer;
         this.copy = copy;
         this.installation = installation;
         copy.run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
@@ -84,32 +84,83 @@ final class PeerCopy {
         }
     }
 
-    void writeDifferences(Session session, Arrivals.Lanes lanes, RowWriter writer, Reporter reporter)
+    /** In the place of the held arrivals. The caller commits. */
+    void writeDifferences(
+            Session session, Arrivals.Lanes lanes, RowWriter writer, Reporter reporter, Set<Consent> consents)
             throws SQLException, IOException, InterruptedException {
         RefusedTransactions holds = lanes.heldArrivals();
+        Changes heldBefore = holds.all();
+        holds.clear();
         RefusedTransactions.Side patientWriter = (_, changes) -> patiently(session, writer, changes);
-        settle(takeExceptions(lanes.heldCommits().all()), holds, patientWriter);
+        List<Changes> pieces =
+                new ArrayList<>(takeExceptions(lanes.heldCommits().all()));
         for (SharedTable shared : installation.tables().values()) {
             copy.run("ANALYZE " + copyOf(shared).name());
         }
         List<Changes> lookalikes =
                 lookalikes(writer.unshared(), lanes.heldCommits().all());
+        writer.unshared().pastMoves().stopAt(keys -> copy.findIn(name -> copyOf(installation.table(name)), keys));
+        writer.unshared().pastMoves().recallForgottenMoves(new Outbox(session, installation));
         // After the first copy the parts share one transaction, since any of the peer's may span them all.
         boolean isFirst = session.texts("SELECT round FROM crosswalk.state").contains("0");
-        var _ = new Differences(
-                        copy,
-                        installation,
-                        new Pairing(copy, PeerCopy::copyOf, Pairing::atThePeer, trail(writer.unshared(), reporter)),
-                        part -> {
-                            settle(part, holds, patientWriter);
-                            if (isFirst) {
-                                session.commit();
-                            }
-                        })
-                .read("Writing PostgreSQL", reporter);
-        settle(lookalikes, holds, patientWriter);
+        Differences differences = new Differences(
+                copy,
+                installation,
+                new Pairing(copy, PeerCopy::copyOf, Pairing::atThePeer, trail(writer.unshared(), reporter)));
+        var _ = differences.read("Writing PostgreSQL", reporter, part -> {
+            if (isFirst || differences.isInParts()) {
+                settle(pieces, holds, patientWriter);
+                pieces.clear();
+                settle(part, holds, patientWriter);
+            } else {
+                pieces.addAll(part);
+            }
+            if (isFirst) {
+                session.commit();
+            }
+        });
+        pieces.addAll(lookalikes);
+        if (isFirst || differences.isInParts()) {
+            settle(pieces, holds, patientWriter);
+        } else if (!pieces.isEmpty() && !holds.settle(UUID.randomUUID(), pieces, patientWriter)) {
+            // Nothing is written yet, and no application is to wait for its rows while the history is read.
+            session.commit();
+            settle(new PastTransactions(peer, reporter).join(pieces), holds, patientWriter);
+        }
         // A row may have been refused for want of a later part.
-        holds.retry(patientWriter);
+        holds.retryInThisTransaction(patientWriter);
+        if (!isFirst && differences.isInParts() && !consents.contains(Consent.IN_PARTS)) {
+            requireNoNewHold(session, heldBefore, holds.all());
+        }
+    }
+
+    private static void requireNoNewHold(Session session, Changes before, Changes now) throws SQLException {
+        for (RowChange held : now.list()) {
+            if (!isAmong(before, held)) {
+                throw new IllegalArgumentException(
+                        """
+                        PostgreSQL refuses %s among more arriving rows than can be held together, so none of them has been written. \
+                        Correct that row at the peer, or the rule, and start attach again. \
+                        If these rows need not show together, run attach with --in-parts. It says: %s""".formatted(
+                                        held.shared().describe(held.key()),
+                                        String.join(
+                                                "; ",
+                                                session.texts(
+                                                        "SELECT reason FROM crosswalk.held WHERE refused_by = 'PostgreSQL' ORDER BY number LIMIT 3"))));
+            }
+        }
+    }
+
+    /** One of the two may have stand-ins for placeholders. */
+    private static boolean isAmong(Changes all, RowChange change) {
+        if (!(change.after() instanceof List<Value> row)) {
+            return all.vacates(change.oldKey());
+        }
+        return all.to(change.newKey()) instanceof RowChange other
+                && Naming.fit(
+                        row,
+                        Objects.requireNonNull(other.after()),
+                        change.shared().all());
     }
 
     /** A delete and an insert for each row with unshared columns that a later one with just its values has replaced. */
@@ -147,7 +198,7 @@ final class PeerCopy {
                                     shared.each(shared.all(), "t.#", ", ")))) {
                 while (rows.next()) {
                     List<Value> row = Objects.requireNonNull(shared.row(rows, 0));
-                    if (moves.newKeyOf(shared, row) instanceof RowKey key) {
+                    if (unshared.pastMoves().newKeyOf(shared, row) instanceof RowKey key) {
                         trail.noteMoved(shared.keyOf(row), key);
                     }
                     reporter.noteMove();
@@ -175,7 +226,7 @@ final class PeerCopy {
                 .pieces(installation);
     }
 
-    /** Its rows are parted only to find those that PostgreSQL refuses. */
+    /** They are parted only to find those that PostgreSQL refuses. */
     private static void settle(List<Changes> part, RefusedTransactions holds, RefusedTransactions.Side writer)
             throws SQLException, IOException, InterruptedException {
         if (!part.isEmpty() && !holds.settle(UUID.randomUUID(), part, writer)) {

@@ -5,6 +5,7 @@ import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ final class PeerWriter {
     private final PastMoves pastMoves;
     private final LaterRows laterRows;
     private final Namesakes namesakes;
+    private final LateCommits lateCommits;
     private boolean isInParts;
 
     /** @param transaction {@link Outbox#NO_TRANSACTION} if it was refused, or if there was nothing to send */
@@ -56,11 +58,16 @@ final class PeerWriter {
         this.arrivals = arrivals;
         pastMoves = new PastMoves(new PeerRows(remote));
         namesakes = new Namesakes(outbox.session(), outbox.installation(), new PeerRows(remote));
+        lateCommits = new LateCommits(outbox.session(), outbox.installation(), new PeerRows(remote));
         laterRows = new LaterRows(outbox.session(), outbox.installation(), new PeerRows(remote));
     }
 
     RemoteTables remote() {
         return remote;
+    }
+
+    LateCommits lateCommits() {
+        return lateCommits;
     }
 
     /** No query at any peer shows what follows until {@link #endParts}. */
@@ -102,8 +109,8 @@ final class PeerWriter {
     }
 
     /** For a commit that the peer has taken already. */
-    void noteSent(UUID id, Changes commit, String transaction) throws SQLException {
-        noteSent(id, Crossing.ofCommit(commit, arrivals), transaction);
+    void noteSent(Outbox.Batch batch, Changes commit, String transaction) throws SQLException {
+        noteSent(batch.id(), Crossing.ofCommit(commit, arrivals), transaction, batch.time());
     }
 
     /** For changes that a restored database had sent before. */
@@ -115,7 +122,8 @@ final class PeerWriter {
         return Optional.empty();
     }
 
-    private void noteSent(UUID id, Crossing crossing, String transaction) throws SQLException {
+    private void noteSent(UUID id, Crossing crossing, String transaction, @Nullable Instant made) throws SQLException {
+        lateCommits.noteSent(transaction, crossing.onward(), made);
         outbox.markSent(id, crossing.onward(), transaction);
         feed.noteSent(transaction, crossing.onward());
         crossing.conclude();
@@ -134,11 +142,13 @@ final class PeerWriter {
         }
         CommitRun.Result result = run.send(plain);
         outbox.markSent(result.transactions());
-        commits.forEach((batch, commit) -> {
-            if (result.transactions().get(batch.id()) instanceof String transaction) {
-                feed.noteSent(transaction, commit);
+        for (var commit : commits.entrySet()) {
+            if (result.transactions().get(commit.getKey().id()) instanceof String transaction) {
+                feed.noteSent(transaction, commit.getValue());
+                lateCommits.noteSent(
+                        transaction, commit.getValue(), commit.getKey().time());
             }
-        });
+        }
         return result;
     }
 
@@ -160,7 +170,7 @@ final class PeerWriter {
     /** For a commit that cannot be parted, such as a held one. */
     Optional<String> sendWhole(UUID id, Changes commit) throws SQLException, IOException, InterruptedException {
         try {
-            return send(id, commit, 0);
+            return send(id, commit, null);
         } catch (ApiException e) {
             return refusalIfTooLarge(e);
         }
@@ -173,23 +183,24 @@ final class PeerWriter {
         return Optional.of(String.valueOf(e.getMessage()));
     }
 
-    Optional<String> send(UUID id, Changes commit, long waitedMs)
+    /** @param made null if that is not known */
+    Optional<String> send(UUID id, Changes commit, @Nullable Instant made)
             throws SQLException, IOException, InterruptedException {
         for (RowChange slip : namesakes.slipsIn(commit.list(), key -> commit.from(key) != null)) {
             throw Changes.ClashException.ofKey(slip.shared(), slip.key());
         }
         Crossing crossing = Crossing.ofCommit(commit, arrivals);
-        Answer answer = commitThroughRaces(id, commit.freesAName() ? 0 : waitedMs, true, orphans -> {
+        Answer answer = commitThroughRaces(id, commit.freesAName() ? 0 : Outbox.waitedMs(made), true, orphans -> {
             orphans.addAll(crossing.orphans());
             return feed.pending().translate(crossing.onward(), orphans);
         });
         if (answer.refusal.isEmpty()) {
-            noteSent(id, crossing, answer.transaction);
+            noteSent(id, crossing, answer.transaction, made);
         } else if (answer.isAboutChildren) {
             // PostgreSQL has kept children that the peer's cascade would delete.
             Changes inPlace = new Replacements(commit, outbox.installation()).asUpdates();
             if (inPlace.passedKeys().size() < commit.passedKeys().size()) {
-                return send(id, inPlace, waitedMs);
+                return send(id, inPlace, made);
             }
         }
         return answer.refusal;
@@ -201,11 +212,12 @@ final class PeerWriter {
         List<RowChange> tried = List.of();
         Edits edits = null;
         Map<RowKey, RowKey> newKeys = new HashMap<>();
+        Map<RowKey, List<Value>> followed = new HashMap<>();
         for (int tries = 1; ; ) {
             List<RowChange> orphans = new ArrayList<>();
             Long step = followsTheFeed ? feed.readForACommit() : null;
             Changes changes = followsTheFeed && step == null
-                    ? withoutTheStream(translation.now(orphans), newKeys, orphans)
+                    ? withoutTheStream(translation.now(orphans), newKeys, followed, orphans)
                     : translation.now(orphans);
             Replacements replacements =
                     new Replacements(followsTheFeed ? changes : Changes.NONE, outbox.installation());
@@ -250,10 +262,12 @@ final class PeerWriter {
                         if (pastMoves.stillUnderItsKey(gone.shared(), Objects.requireNonNull(gone.before()))
                                 instanceof List<Value> row) {
                             edits.noteStillThere(gone.key(), row);
+                        } else if (followed.get(gone.key()) instanceof List<Value> row) {
+                            edits.noteStillThere(gone.key(), row);
                         }
                     }
                     if (followsTheFeed && step == null && newKeys.isEmpty()) {
-                        newKeys.putAll(newKeysOf(edits.orphans(), changes));
+                        newKeys.putAll(newKeysOf(edits.orphans(), changes, followed));
                     }
                 } else if (RACES.contains(e.code()) && tries++ < TRIES_IN_A_RACE) {
                     edits.lookUp(rows);
@@ -271,7 +285,8 @@ final class PeerWriter {
     }
 
     /** @param newKeys those that have been found for its rows. It looks for them if another row has one of its keys */
-    private Changes withoutTheStream(Changes commit, Map<RowKey, RowKey> newKeys, List<RowChange> orphans)
+    private Changes withoutTheStream(
+            Changes commit, Map<RowKey, RowKey> newKeys, Map<RowKey, List<Value>> followed, List<RowChange> orphans)
             throws IOException {
         Set<RowKey> later = laterRows.in(commit);
         if (!later.isEmpty() && newKeys.isEmpty()) {
@@ -279,7 +294,8 @@ final class PeerWriter {
                     commit.list().stream()
                             .filter(change -> change.before() != null)
                             .toList(),
-                    commit));
+                    commit,
+                    followed));
         }
         return commit.map(change -> {
             if ((later.contains(change.oldKey()) && !newKeys.containsKey(change.oldKey()))
@@ -291,16 +307,25 @@ final class PeerWriter {
         });
     }
 
-    /** Without the stream, a row that seems to be gone may only have got another key. */
-    private Map<RowKey, RowKey> newKeysOf(List<RowChange> gone, Changes commit) throws IOException {
+    /**
+     * Without the stream, a row that seems to be gone may only have got another key.
+     *
+     * @param followed gets those that have had all the values, as they are now
+     */
+    private Map<RowKey, RowKey> newKeysOf(List<RowChange> gone, Changes commit, Map<RowKey, List<Value>> followed)
+            throws IOException {
         BiMap<RowKey, RowKey> keys = HashBiMap.create();
         for (RowChange change : gone) {
-            if (pastMoves.newKeyOf(change.shared(), Objects.requireNonNull(change.before())) instanceof RowKey key
-                    && !keys.containsValue(key)) {
+            PastMoves.Life life = pastMoves.lifeOf(change.shared(), Objects.requireNonNull(change.before()));
+            if (life.key() instanceof RowKey key && !key.equals(change.key()) && !keys.containsValue(key)) {
                 keys.put(change.key(), key);
+                if (life.had() == change.shared().columns().size()) {
+                    followed.put(key, Objects.requireNonNull(life.now()));
+                }
             }
         }
         while (keys.values().removeIf(key -> commit.from(key) != null && !keys.containsKey(key))) {}
+        followed.keySet().retainAll(keys.values());
         return keys;
     }
 

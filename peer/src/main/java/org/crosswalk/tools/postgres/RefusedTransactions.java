@@ -170,15 +170,27 @@ final class RefusedTransactions implements Lane {
         return !holds.isEmpty() && System.nanoTime() - nextTryNs >= 0;
     }
 
-    /** Some may need each other, so all are tried together first. It commits after each try. */
+    /** It commits after each try. */
     void retry(Side side) throws SQLException, IOException, InterruptedException {
+        retry(side, session::commit);
+    }
+
+    void retryInThisTransaction(Side side) throws SQLException, IOException, InterruptedException {
+        retry(side, () -> {});
+    }
+
+    /** Some may need each other, so all are tried together first. */
+    private void retry(Side side, Session.Work<SQLException> afterATry)
+            throws SQLException, IOException, InterruptedException {
         long startNs = System.nanoTime();
         List<UUID> all = List.copyOf(holds.keySet());
         if (all.size() > 1) {
             retry(UUID.nameUUIDFromBytes(all.toString().getBytes(StandardCharsets.UTF_8)), all, side);
+            afterATry.run();
         }
         for (UUID id : List.copyOf(holds.keySet())) {
             retry(id, List.of(id), side);
+            afterATry.run();
         }
         nextTryNs =
                 System.nanoTime() + Math.max(LEAST_PAUSE.toNanos(), PAUSE_OVER_WORK * (System.nanoTime() - startNs));
@@ -195,7 +207,6 @@ final class RefusedTransactions implements Lane {
                     id,
                     refusal.get());
         }
-        session.commit();
     }
 
     void clear() throws SQLException {

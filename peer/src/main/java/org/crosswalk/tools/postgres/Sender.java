@@ -93,7 +93,7 @@ final class Sender {
         Function<Outbox.Batch, List<Changes>> commits = batch -> Objects.requireNonNull(stored.get(batch.id()));
         for (boolean isRefused = false; !batches.isEmpty(); ) {
             Outbox.Batch first = batches.element();
-            if (!first.wasSent() && mayHaveForgotten && recall(first.id(), commits.apply(first))) {
+            if (!first.wasSent() && mayHaveForgotten && recall(first, commits.apply(first))) {
                 batches.remove();
                 continue;
             }
@@ -111,12 +111,14 @@ final class Sender {
     }
 
     /** Notes a batch as sent if the peer has it. */
-    private boolean recall(UUID id, List<Changes> commits) throws SQLException, IOException, InterruptedException {
+    private boolean recall(Outbox.Batch batch, List<Changes> commits)
+            throws SQLException, IOException, InterruptedException {
+        UUID id = batch.id();
         Optional<String> transaction = PeerWriter.transactionOf(writer.remote(), id.toString());
         mayHaveForgotten = transaction.isPresent();
         boolean isSettled = mayHaveForgotten
                 && holds.settle(id, commits, (_, changes) -> {
-                    writer.noteSent(id, changes, transaction.orElseThrow());
+                    writer.noteSent(batch, changes, transaction.orElseThrow());
                     return Optional.empty();
                 });
         if (isSettled) {
@@ -187,7 +189,7 @@ final class Sender {
                             commits,
                             batch.source() == Outbox.Source.FORGOTTEN
                                     ? writer::noteForgotten
-                                    : (_, changes) -> writer.send(id, changes, batch.waitedMs()));
+                                    : (_, changes) -> writer.send(id, changes, batch.time()));
         } catch (ApiException e) {
             if (e.status() != 413) {
                 throw e;

@@ -83,6 +83,10 @@ final class UnsharedValues {
         return laterRows;
     }
 
+    PastMoves pastMoves() {
+        return pastMoves;
+    }
+
     /** In its columns or in its children. */
     boolean areIn(SharedTable shared) {
         return columns.containsKey(shared.oid()) || parentsOfUnshared.contains(shared.oid());
@@ -106,6 +110,9 @@ final class UnsharedValues {
         SharedTable shared = change.shared();
         if (change.before() == null || !(change.newKey() instanceof RowKey key)) {
             return false;
+        }
+        if (pastMoves.isReachedByAForgottenMove(change.key())) {
+            return !key.equals(pastMoves.keyOf(shared, change.before()));
         }
         if (change.staysPut()) {
             return areIn(shared) && (laterRows.has(key) || isOfAnEarlierRow(change, change.before()));

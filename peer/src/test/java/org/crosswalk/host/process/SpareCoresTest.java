@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +25,13 @@ class SpareCoresTest {
         assertThat(cores.look()).isFalse();
         load(24);
         assertThat(cores.look()).isTrue();
+    }
+
+    @Test
+    void urgentWorkWaitsForNoCore() throws IOException, InterruptedException {
+        AtomicInteger asked = new AtomicInteger();
+        new SpareCores(load(80), 8).await(() -> asked.incrementAndGet() == 2);
+        assertThat(asked).hasValue(2);
     }
 
     @Test

@@ -19,11 +19,13 @@ class StandingTest {
         Files.delete(session);
 
         use(standing, 0.05, 1);
-        assertThat(session).hasContent("10");
-        use(standing, 0.6, 3);
+        assertThat(session).hasContent("15");
+        use(standing, 1, 3);
         assertThat(session).hasContent("0");
+        use(standing, 0.3, 30);
+        assertThat(Integer.parseInt(Files.readString(session))).isBetween(5, 6);
         use(standing, 0, 30);
-        assertThat(Integer.parseInt(Files.readString(session))).isBetween(9, 10);
+        assertThat(Integer.parseInt(Files.readString(session))).isBetween(14, 15);
     }
 
     private void use(Standing standing, double cores, int seconds) {

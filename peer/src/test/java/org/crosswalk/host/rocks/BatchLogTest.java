@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -73,6 +74,21 @@ class BatchLogTest {
             lost += written - kept;
         }
         assertThat(lost).isPositive();
+    }
+
+    @Test
+    void batchesThatRepeatThemselvesTakeLessRoomAndComeBackWhole() throws IOException {
+        byte[] text = "Introduction to law. ".repeat(1_000).getBytes(StandardCharsets.UTF_8);
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(new Write(key(1), text)));
+            store.write(List.of(new Write(key(2), key(2))));
+            store.sync();
+        }
+        assertThat(BatchLog.readAfter(folder, 0)).hasSize(2).allMatch(batch -> batch.length < text.length / 10);
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(store.get(key(1))).isEqualTo(text);
+            assertThat(store.get(key(2))).isEqualTo(key(2));
+        }
     }
 
     @Test

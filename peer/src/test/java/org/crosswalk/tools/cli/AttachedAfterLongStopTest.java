@@ -1,7 +1,10 @@
 package org.crosswalk.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.crosswalk.host.process.TestNetwork.await;
 
+import java.sql.Connection;
+import java.sql.Statement;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +118,51 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
 
         assertThat(north("SELECT number, by_north FROM student; TABLE crosswalk.orphaned"))
                 .isEqualTo("S2|late");
+    }
+
+    @Test
+    void aWaitingEditReachesAVisitWhoseGuestHasGotAnothersNumber() throws Exception {
+        south(
+                "INSERT INTO guest (number, name) VALUES ('S2', 'Bob'); INSERT INTO visit (guest, term, name) SELECT number, 1, name FROM guest");
+        attach("north");
+        stopForLong();
+        south("UPDATE visit SET by_south = name");
+        south("""
+                UPDATE guest SET number = 'aside' WHERE name = 'Ann'; UPDATE guest SET number = 'S1' WHERE name = 'Bob';
+                UPDATE guest SET number = 'S2' WHERE name = 'Ann'""");
+        north("UPDATE visit SET by_north = name");
+        attach("north");
+
+        assertThat(north("SELECT guest, name, by_north FROM visit ORDER BY 1; TABLE crosswalk.orphaned"))
+                .isEqualTo("S1|Bob|Bob\nS2|Ann|Ann");
+    }
+
+    @Test
+    void aRowThatGetsYetAnotherKeyDuringTheComparisonIsTheSame() throws Exception {
+        south("UPDATE guest SET number = 'S2'");
+        try (Connection application = postgres.connect("north");
+                Statement statement = application.createStatement()) {
+            statement.execute("BEGIN; SELECT FROM guest FOR UPDATE");
+            startAttach("north");
+            awaitAWaitForALock();
+            south("UPDATE guest SET number = 'S3'");
+            awaitAtPeer("north", "SELECT number FROM guest", "S3");
+            // It asks the history again at each try.
+            String earlier = awaitAWaitForALock();
+            await("it has tried again", () -> !awaitAWaitForALock().equals(earlier));
+        }
+
+        awaitRows("north", "SELECT number, remark FROM guest", "S3|of the first");
+    }
+
+    /** Gives the time at which that statement began. */
+    private String awaitAWaitForALock() throws Exception {
+        String[] began = {""};
+        await("attach waits for the row", () -> {
+            began[0] = north("SELECT query_start FROM pg_stat_activity WHERE wait_event_type = 'Lock'");
+            return !began[0].isEmpty();
+        });
+        return began[0];
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.crosswalk.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.crosswalk.tools.postgres.Consent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -472,6 +473,7 @@ class AttachedKeysTest extends WithLikeCampuses {
 
     @Test
     void aRestoredValueThatWasNeverSentReplacesNoLaterOne() throws Exception {
+        consents.add(Consent.PAIR_BY_NAMES);
         north("INSERT INTO guest (number, name) VALUES ('G1', 'first')");
         attach("north");
         stopAttach("north");

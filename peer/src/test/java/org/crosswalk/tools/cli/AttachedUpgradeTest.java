@@ -9,10 +9,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A database that an earlier release has attached goes on. */
 class AttachedUpgradeTest extends WithLikeCampuses {
-    private static final int LAST_RELEASED = 13;
+    private static final int LAST_RELEASED = 14;
 
     @ParameterizedTest
-    @ValueSource(ints = {11, 12, 13})
+    @ValueSource(ints = {11, 12, 13, 14})
     void whatWasHeldOrUnsentGoesOn(int format) throws Exception {
         north("INSERT INTO guest (number, name) VALUES ('G1', 'Ann'), ('G2', 'Bob'), ('G5', 'Eve')");
         attach("north");

@@ -52,7 +52,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
 
     @Test
     void aPlainCorrectionStopsNothing() throws Exception {
-        north("INSERT INTO guest (number, name) VALUES ('S2', 'Bo')");
+        north("INSERT INTO guest (number, name, by_north) VALUES ('S2', 'Bo', 'the same')");
         attachAfter(LOSE_THE_LOG + """
                 UPDATE # SET name = 'Bob' WHERE number = 'S2'; UPDATE # SET by_north = 'late' WHERE number = 'S1';
                 INSERT INTO # (number, name) VALUES ('S7', 'Cy')""");
@@ -62,7 +62,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
 
     @Test
     void norDoValuesThatSeveralRowsHad() throws Exception {
-        north("INSERT INTO guest (number, name) VALUES ('S2', 'Ann')");
+        north("INSERT INTO guest (number, name, by_north) VALUES ('S2', 'Ann', 'the same')");
         attachAfter(LOSE_THE_LOG
                 + "UPDATE # SET name = 'Bob' WHERE number = 'S2'; INSERT INTO # (number, name) VALUES ('S7', 'Ann')");
 
@@ -75,6 +75,23 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
         table = name;
         String replace = "DELETE FROM #; INSERT INTO # (number, name) VALUES ('S1', 'Bob')";
         attachAfter(LOSE_THE_LOG + replace);
+
+        takeBackAndRepeat("has none of the texts", "UPDATE # SET name = 'Ann'", replace);
+        awaitAtBoth(people(), "S1|Bob|");
+    }
+
+    @Test
+    void norDoThoseOfACampusThatIsAway() throws Exception {
+        run("INSERT INTO # (number, name) VALUES ('S1', 'Ann')");
+        attach("north");
+        registry.ok("wait");
+        stopAttach("north");
+        registry.ok("offline", "south");
+        registry.ok("sql", "south", "UPDATE guest SET by_south = 'remark'");
+        String replace = "DELETE FROM #; INSERT INTO # (number, name) VALUES ('S1', 'Bob')";
+        run(LOSE_THE_LOG + replace);
+        attach("north");
+        registry.ok("online", "south");
 
         takeBackAndRepeat("has none of the texts", "UPDATE # SET name = 'Ann'", replace);
         awaitAtBoth(people(), "S1|Bob|");

@@ -133,12 +133,14 @@ class DisksTest {
         site.kill("north");
         Files.writeString(largest(".log"), "half of a record", StandardOpenOption.APPEND);
         site.up();
-        site.client("north").commit(insertStudents(10, 10));
+        // The log is compressed, and keeps only a name like no other as it is.
+        String students = new String(insertStudents(10, 10), ISO_8859_1).replace("student 15", "Xanthe Wojcik-Quay");
+        site.client("north").commit(students.getBytes(ISO_8859_1));
         site.settle();
         assertThat(site.students("north")).isEqualTo(20);
 
         site.kill("north");
-        replace(largest(".log"), "student 15", "student 51");
+        replace(largest(".log"), "Wojcik", "Wojkic");
         assertThat(run(1, "up", site.net(), "--data", site.data())).contains("the store is damaged");
         PrivateFiles.deleteAll(north);
         site.up();

@@ -19,7 +19,8 @@ enum EarlierRelease {
     FORMAT_11("5f680421"),
     FORMAT_12("add9c172"),
     FORMAT_13("57ca0f9c"),
-    FORMAT_14("ddbad5c7");
+    FORMAT_14("ddbad5c7"),
+    FORMAT_15("7673e4d9");
 
     private final String commit;
 

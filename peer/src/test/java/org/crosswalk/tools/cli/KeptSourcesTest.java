@@ -3,6 +3,7 @@ package org.crosswalk.tools.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.tools.cli.Site.run;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.crosswalk.host.credentials.PrivateFiles;
@@ -17,13 +18,7 @@ class KeptSourcesTest {
     @Test
     void northsMappingIsDroppedOnlyOnceSouthHasItsDiskBack(@TempDir Path folder) throws Exception {
         Site site = new Site(folder.resolve("network"), folder.resolve("data"));
-        new TestNetwork(site.net())
-                .campus("north")
-                .campus("south")
-                .campus("west")
-                .mapping("out", "north.student(id: i, name: n) -> south.student(id: i, name: n)")
-                .mapping("on", "south.student(id: i, name: n), i < 10 -> west.student(id: i, name: n)")
-                .mapping("other", "south.student(id: i, name: n), i >= 10 -> west.student(id: i, name: n)");
+        describe(site);
         try {
             site.up();
             site.client("north").commit(TestNetwork.insertStudents(1, 1));
@@ -47,5 +42,45 @@ class KeptSourcesTest {
         } finally {
             site.down();
         }
+    }
+
+    @Test
+    void ifSouthLosesItsDiskOnlyAfterTheDropWestListsWhatHasGone(@TempDir Path folder) throws Exception {
+        Site site = new Site(folder.resolve("network"), folder.resolve("data"));
+        describe(site);
+        try {
+            site.up();
+            site.client("north").commit(TestNetwork.insertStudents(1, 1));
+            site.settle();
+            Files.delete(site.net().resolve("mappings/on.map"));
+            run(0, "apply", site.net(), "--keep-rows");
+            site.settle();
+            // South runs the edition, but only north's wave would make it freeze the row.
+            run(0, "offline", site.net(), "south");
+            Files.delete(site.net().resolve("mappings/out.map"));
+            run(0, "apply", site.net(), "--drop-rows");
+            site.kill("south");
+            PrivateFiles.deleteAll(site.data().resolve("south"));
+            site.up();
+            site.settle();
+
+            Path list = site.data().resolve("west/changed-by-recovery.csv");
+            TestNetwork.await(
+                    "west has a list",
+                    () -> Files.exists(list) && Files.readString(list).contains("removed"));
+            assertThat(Files.readString(list)).contains("student(id = 1, name = ");
+        } finally {
+            site.down();
+        }
+    }
+
+    private static void describe(Site site) throws IOException {
+        new TestNetwork(site.net())
+                .campus("north")
+                .campus("south")
+                .campus("west")
+                .mapping("out", "north.student(id: i, name: n) -> south.student(id: i, name: n)")
+                .mapping("on", "south.student(id: i, name: n), i < 10 -> west.student(id: i, name: n)")
+                .mapping("other", "south.student(id: i, name: n), i >= 10 -> west.student(id: i, name: n)");
     }
 }

@@ -34,7 +34,17 @@ import org.junit.jupiter.params.provider.EnumSource;
 @ParameterizedClass
 @EnumSource(
         value = EarlierRelease.class,
-        names = {"FORMAT_4", "FORMAT_6", "FORMAT_9", "FORMAT_10", "FORMAT_11", "FORMAT_12", "FORMAT_13", "FORMAT_14"})
+        names = {
+            "FORMAT_4",
+            "FORMAT_6",
+            "FORMAT_9",
+            "FORMAT_10",
+            "FORMAT_11",
+            "FORMAT_12",
+            "FORMAT_13",
+            "FORMAT_14",
+            "FORMAT_15"
+        })
 class UpgradeTest {
     private static final List<String> PEERS = List.of("west", "laptop", "south", "north");
 
@@ -168,7 +178,8 @@ class UpgradeTest {
                                         "south.exam,removed",
                                         "south.exam,added",
                                         "west.result,added");
-                            case FORMAT_8, FORMAT_9, FORMAT_10, FORMAT_11, FORMAT_12, FORMAT_13, FORMAT_14 -> List.of();
+                            case FORMAT_8, FORMAT_9, FORMAT_10, FORMAT_11, FORMAT_12, FORMAT_13, FORMAT_14, FORMAT_15 ->
+                                List.of();
                         });
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -108,22 +109,94 @@ class DesugarerTest {
             }
             """;
 
+    private static final String LOOPS = """
+            package org.crosswalk.core;
+
+            import java.util.*;
+            import java.util.function.*;
+
+            public class Loops implements Supplier<List<Object>> {
+                static String nested(List<List<Long>> rows, ArrayList<String> words) {
+                    String text = "";
+                    outer:
+                    for (List<Long> row : rows.isEmpty() ? List.of(List.of(0L)) : rows) {
+                        for (long number : row.reversed()) {
+                            if (number == 2) continue;
+                            if (number == 3) continue outer;
+                            if (number == 4) break outer;
+                            try {
+                                for (String word : words) text += word + 6 / number;
+                            } catch (ArithmeticException e) {
+                                text += "!";
+                            }
+                        }
+                    }
+                    return text;
+                }
+
+                static String grown(List<Integer> numbers) {
+                    try {
+                        for (int number : numbers) numbers.add(number);
+                        return "ended";
+                    } catch (ConcurrentModificationException e) {
+                        return "thrown";
+                    }
+                }
+
+                static List<Integer> byHand(List<Integer> numbers) {
+                    for (Iterator<Integer> each = numbers.iterator(); each.hasNext(); ) {
+                        if (each.next() == 2) each.remove();
+                    }
+                    return numbers;
+                }
+
+                public List<Object> get() {
+                    ArrayList<String> words = new ArrayList<>(List.of("a", "b"));
+                    return List.of(
+                            nested(List.of(), words),
+                            nested(List.of(List.of(1L, 2L), List.of(), List.of(5L, 3L, 6L), List.of(1L, 4L), List.of(1L)), words),
+                            grown(new ArrayList<>()),
+                            grown(new ArrayList<>(List.of(1))),
+                            byHand(new ArrayList<>(List.of(1, 2, 3))));
+                }
+            }
+            """;
+
+    @Test
+    void theCoresLoopsOverListsGiveTheSameWithoutIterators(@TempDir Path folder) throws Exception {
+        Path copy = compareWithItsCopy("org.crosswalk.core.Loops", LOOPS, folder);
+        assertThat(ClassFile.of().parse(copy).methods())
+                .filteredOn(method -> method.code()
+                        .orElseThrow()
+                        .elementStream()
+                        .anyMatch(element -> element instanceof InvokeInstruction call
+                                && call.name().equalsString("iterator")))
+                .extracting(method -> method.methodName().stringValue())
+                .containsExactly("byHand");
+    }
+
     @Test
     void theCopyGivesWhatTheCompilersClassesGive(@TempDir Path folder) throws Exception {
-        Path source = Files.writeString(folder.resolve("Sample.java"), SAMPLE);
+        Path copy = compareWithItsCopy("Sample", SAMPLE, folder);
+        assertThat(bootstraps(folder.resolve("compiled/Sample.class"))).contains("metafactory");
+        assertThat(bootstraps(copy)).doesNotContain("metafactory");
+    }
+
+    /** Returns the copy's class file. */
+    private static Path compareWithItsCopy(String name, String text, Path folder) throws Exception {
+        Path source = Files.writeString(folder.resolve(name.substring(name.lastIndexOf('.') + 1) + ".java"), text);
         Path compiled = Files.createDirectory(folder.resolve("compiled"));
         assertThat(ToolProvider.getSystemJavaCompiler()
-                        .run(null, null, null, "-d", compiled.toString(), source.toString()))
+                        .run(null, null, null, "-g", "-d", compiled.toString(), source.toString()))
                 .isZero();
         Path copy = folder.resolve("copy");
         try (URLClassLoader original = loaderOf(compiled)) {
             Desugarer.copy(compiled, copy, original);
             try (URLClassLoader desugared = loaderOf(copy)) {
-                assertThat(run(desugared)).isEqualTo(run(original));
+                assertThat(run(desugared, name)).isEqualTo(run(original, name));
             }
         }
-        assertThat(bootstraps(compiled.resolve("Sample.class"))).contains("metafactory");
-        assertThat(bootstraps(copy.resolve("Sample.class"))).doesNotContain("metafactory");
+        return copy.resolve(name.replace('.', '/') + ".class");
     }
 
     /** A class that no other test loads would otherwise first be verified at a campus. */
@@ -144,8 +217,8 @@ class DesugarerTest {
         return new URLClassLoader(new URL[] {folder.toUri().toURL()});
     }
 
-    private static Object run(ClassLoader loader) throws Exception {
-        return ((Supplier<?>) loader.loadClass("Sample").getConstructor().newInstance()).get();
+    private static Object run(ClassLoader loader, String name) throws Exception {
+        return ((Supplier<?>) loader.loadClass(name).getConstructor().newInstance()).get();
     }
 
     private static List<String> bootstraps(Path file) throws Exception {

@@ -2,7 +2,6 @@ package org.crosswalk.core.admission.holds;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.admission.holds.Constraints.Reference;
@@ -11,7 +10,6 @@ import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.PassedKeys;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Stamps;
-import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
@@ -63,9 +61,10 @@ record PassedKeyFinder(
 
     /** A short cut: most keys have only ever had one row. */
     private boolean mayHavePassedOn(Image child, Reference reference) {
-        Value[] spelled = Arrays.stream(reference.child().columns())
-                .mapToObj(column -> child.winner(column).value())
-                .toArray(Value[]::new);
+        Value[] spelled = new Value[reference.child().columns().length];
+        for (int i = 0; i < spelled.length; i++) {
+            spelled[i] = child.winner(reference.child().columns()[i]).value();
+        }
         List<Value> key = Constraints.probe(reference.parent(), spelled);
         Rel parent = reference.parent().rel();
         if (!reference.parent().access().isKey()) {
@@ -85,19 +84,29 @@ record PassedKeyFinder(
     private void test(Row child, Reference reference, List<Fault> faults) {
         long bulk = rows.bulkRead();
         rows.glance(() -> {
-            Tables shown = visibility.tables();
-            PassedKeys passed = new PassedKeys(
-                    shown,
-                    rows.present(),
-                    (access, number) -> Lists.transform(blame.formerHolders(access, number), former -> former.key));
-            if (shown.row(child.rel, child.key) instanceof Image image
+            if (shown(child) instanceof Image image
                     && reference.child().of(image.values()) instanceof Value[] values
                     && mayHavePassedOn(image, reference)
+                    && passedKeys() instanceof PassedKeys passed
                     && passed.hasChangedHands(image, reference.declared())) {
                 return faults.add(fault(child, reference, values, passed.strayInsert(image, reference.declared())));
             }
             return rows.bulkRead() == bulk;
         });
+    }
+
+    /** Of the items that merge into one row, only the first has that at hand. */
+    private @Nullable Image shown(Row child) {
+        return child.isShownKnown && child.shown != null
+                ? child.shown
+                : visibility.tables().row(child.rel, child.key);
+    }
+
+    private PassedKeys passedKeys() {
+        return new PassedKeys(
+                visibility.tables(),
+                rows.present(),
+                (access, number) -> Lists.transform(blame.formerHolders(access, number), former -> former.key));
     }
 
     private Fault fault(Row child, Reference reference, Value[] values, Tau strayInsert) {

@@ -113,12 +113,16 @@ public final class RelatedRows {
 
     List<Row> spellings(Row row) {
         List<List<Value>> keys = everSpelled(row.rel, row.rel.key, row.key);
-        return keys.size() == 1
-                ? List.of(row)
-                : keys.stream()
-                        .filter(key -> rows.mayHave(row.rel, key))
-                        .map(key -> rows.get(row.rel, key))
-                        .toList();
+        if (keys.size() == 1) {
+            return List.of(row);
+        }
+        List<Row> items = new ArrayList<>(keys.size());
+        for (List<Value> key : keys) {
+            if (rows.mayHave(row.rel, key)) {
+                items.add(rows.get(row.rel, key));
+            }
+        }
+        return items;
     }
 
     List<List<Value>> everSpelled(Rel rel, int[] columns, List<Value> values) {
@@ -126,16 +130,15 @@ public final class RelatedRows {
     }
 
     private List<Row> movedWith(Row row) {
-        Set<Value> births = new HashSet<>();
-        if (rows.hasMoves(row.rel)) {
-            row.events.forEach(event -> births.add(event.body.identity()));
-            row.state().lives(row.rel).forEach(life -> births.add(life.identity()));
+        if (!rows.hasMoves(row.rel)) {
+            return List.of();
         }
-        return births.isEmpty()
-                ? List.of()
-                : births.stream()
-                        .flatMap(birth -> rows.find(row.rel.byBirth, List.of(birth), null, Integer.MAX_VALUE).stream())
-                        .toList();
+        Set<Value> births = new HashSet<>();
+        row.events.forEach(event -> births.add(event.body.identity()));
+        row.state().lives(row.rel).forEach(life -> births.add(life.identity()));
+        return births.stream()
+                .flatMap(birth -> rows.find(row.rel.byBirth, List.of(birth), null, Integer.MAX_VALUE).stream())
+                .toList();
     }
 
     /** The items whose timelines have these values. The index also has those that got them by events which were taken back, and that depends on arrival. */

@@ -37,6 +37,7 @@ public final class Gate implements Pages.Listener {
     private final OpenGuards openGuards;
     private final NoticeWriter noticeWriter;
     private final StaleRows staleRows;
+    private final HiddenRelatives hiddenRelatives;
     private final WaveTable waves;
     private final Precedence precedence;
     private final Completeness completeness;
@@ -61,6 +62,7 @@ public final class Gate implements Pages.Listener {
         LocalFacts facts = new LocalFacts(plan, batch, rows, visibility, keys);
         noticeWriter = new NoticeWriter(plan, rows, guards, constants, facts, this::isUnsettled);
         staleRows = new StaleRows(plan, rows, constants);
+        hiddenRelatives = new HiddenRelatives(plan, rows, visibility);
         waves = new WaveTable(plan, batch);
         precedence = new Precedence(waves, visibility, pages);
         completeness = new Completeness(
@@ -157,6 +159,10 @@ public final class Gate implements Pages.Listener {
 
     KnownKeys keys() {
         return keys;
+    }
+
+    HiddenRelatives hiddenRelatives() {
+        return hiddenRelatives;
     }
 
     StaleRows staleRows() {

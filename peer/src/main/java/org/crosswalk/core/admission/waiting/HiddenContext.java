@@ -1,7 +1,9 @@
 package org.crosswalk.core.admission.waiting;
 
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
@@ -51,7 +53,7 @@ record HiddenContext(Visibility visibility, Row row, Change change) {
         return retracted.kind == State.END || (retracted.kind == State.START && retracted.tau.isAfter(change.tau));
     }
 
-    /** Whether an event of another route gives what the change leaves out or takes away, or ends a support that was not told to. */
+    /** Whether an event of another route gives what the change leaves out or takes away, or ends a support that was not told to, or the row to which a return no longer goes. */
     private boolean isLeftTo(Event event) {
         Claim body = change.body;
         return switch (change.kind) {
@@ -61,13 +63,23 @@ record HiddenContext(Visibility visibility, Row row, Change change) {
                         && event.body.birth().equals(body.birth())
                         && columns(event).anyMatch(column -> body.cell(column) == null);
             case State.CHANGE ->
-                columns(event).anyMatch(column -> Cell.GONE.equals(body.cell(column)) && repeats(event, column));
+                columns(event)
+                        .anyMatch(column ->
+                                Cell.GONE.equals(body.cell(column)) ? repeats(event, column) : outlives(event, column));
             case State.END ->
                 body.root().isNone()
-                        && ((body.exists() && event.body.exists() && event.kind != State.CHANGE)
+                        && ((event.body.exists()
+                                        && (body.exists() ? event.kind != State.CHANGE : event.kind == State.END))
                                 || columns(event).anyMatch(column -> repeats(event, column)));
             default -> false;
         };
+    }
+
+    /** Whether the change ends a correction on its route, and the event has a later value. No other route then brings that correction again. */
+    private boolean outlives(Event event, int column) {
+        return event.body.cell(column) instanceof Cell later
+                && Stream.iterate(change.body.cell(column), Objects::nonNull, Cell::next)
+                        .anyMatch(ended -> ended.isTombstone() && ended.age().isBefore(later.age()));
     }
 
     /** Those to which an event gives a real value. */
@@ -77,13 +89,14 @@ record HiddenContext(Visibility visibility, Row row, Change change) {
                         && cell.value().isReal());
     }
 
-    /** Whether an event gives a column the edit that the change's statement has given it so far. */
+    /** Whether an event gives a column the edit that the change's statement has given it so far, or one that has made that correction needless. */
     private boolean repeats(Event event, int column) {
         return row.stateAt(change.tau.previous()).inputs().stream()
                 .filter(input -> SetbackFinder.isOfSameStatement(input.source(), change))
                 .map(Statement::claim)
                 .anyMatch(said -> said.cell(column) instanceof Cell mine
                         && event.body.cell(column) instanceof Cell theirs
-                        && mine.author().equals(theirs.author()));
+                        && (mine.author().equals(theirs.author())
+                                || (mine.isCorrection() && mine.age().isBefore(theirs.age()))));
     }
 }

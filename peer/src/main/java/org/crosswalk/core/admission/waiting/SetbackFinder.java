@@ -3,6 +3,7 @@ package org.crosswalk.core.admission.waiting;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.crosswalk.core.admission.PendingWrite;
@@ -34,6 +35,7 @@ final class SetbackFinder {
     private final Rows rows;
     private final List<Suspect> suspects = new ArrayList<>(0);
 
+    private final List<Map.Entry<PendingWrite, Setback>> ofDeletes = new ArrayList<>(0);
     /** The rows that are deleted at their origin, or go on under another key. */
     private final Set<Tau> accountedFor = new HashSet<>(0);
 
@@ -47,6 +49,9 @@ final class SetbackFinder {
         if (change.kind == Change.COUNT || change.head == Plan.SCOUT || change.isAdopted() || row.rel.isBindings()) {
             return;
         }
+        if (change.count > 0 && change.kind == State.START && change.body.exists() && !change.body.is(Claim.MOVED)) {
+            noteStaleCopy(write, row, change);
+        }
         if (change.count < 0) {
             suspect(write, row, change, change.body);
         } else if (isDeleteOrMove(change.kind, change.body)) {
@@ -59,6 +64,28 @@ final class SetbackFinder {
         } else if (isOvertaken(row, change)) {
             suspect(write, row, change, change.body);
         }
+    }
+
+    /** A relay that has yet to hear of a delete can pass the row on for a later enrolment. An undo at its origin is no such copy. */
+    private void noteStaleCopy(PendingWrite write, Row row, Change start) {
+        for (Event end : row.events) {
+            if (end.kind == State.END
+                    && end.stands()
+                    && end.body.birth().isSome()
+                    && end.body.birth().equals(start.body.birth())
+                    && end.txn.isBefore(start.txn)
+                    && end.txn.origin() != start.txn.origin()
+                    && end.txn.origin() != gate.plan().self
+                    && gate.isUnsettled(end.txn)) {
+                ofDeletes.add(Map.entry(write, setback(end.txn, row, start, start.body.birth())));
+            }
+        }
+    }
+
+    private Setback setback(Tau txn, Row row, Change change, Tau birth) {
+        Value subject = gate.constants().reach().subject(change.head, change.key, change.row);
+        return new Setback(
+                txn, row.rel.index, birth, subject == null ? 0 : gate.plan().tag(subject));
     }
 
     private static boolean isDeleteOrMove(int kind, Claim body) {
@@ -97,17 +124,15 @@ final class SetbackFinder {
     /** Once all changes are stored. */
     void forEach(BiConsumer<PendingWrite, Setback> visitor) {
         Plan plan = gate.plan();
+        ofDeletes.forEach(ofWrite -> visitor.accept(ofWrite.getKey(), ofWrite.getValue()));
         for (Suspect each : suspects) {
             Tau birth = each.said.birth();
             if (accountedFor.contains(birth) || isDeleted(each.row, birth)) {
                 continue;
             }
             Image left = new Tables(plan, rows.present()).row(each.row.rel, each.row.key);
-            Value subject = gate.constants().reach().subject(each.change.head, each.change.key, each.change.row);
             for (Tau txn : left == null && !each.said.exists() ? Set.<Tau>of() : lost(each.said, left)) {
-                visitor.accept(
-                        each.write,
-                        new Setback(txn, each.row.rel.index, birth, subject == null ? 0 : plan.tag(subject)));
+                visitor.accept(each.write, setback(txn, each.row, each.change, birth));
             }
         }
     }

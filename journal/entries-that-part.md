@@ -1,0 +1,64 @@
+# Entries that part, and numbers that cannot reach everybody
+
+**The problem.** `one-database --judge LEDGER --seed 20000 --seeds 400` failed 69 seeds at 7673e4d9. Shrunk, they were of three kinds: about 40 with a student whom two campuses had entered, 12 with a campus that keeps her name on each exam, and races between numbers.
+Besides, a host's new number went home on exams alone where no mapping took the student there, which no judge played.
+
+## Two entries of one student
+
+The first guess was that the renamer's delete of its old key only hid too much. That was a third of it. A merged row passed on one support, under the oldest birth. So south's own entry travelled under north's birth,
+and when north's left, two rows had one birth at every peer. Each later rule that goes by births then confused them.
+
+| option | result |
+|---|---|
+| Refuse a new number for a row that another peer has entered too | Not built. It cannot see an entry that was made offline, which 5 of the shrunk seeds had, and it takes away what the contract grants |
+| Give the parting row a fresh birth | Not built, for the same reason |
+| One support that lists all births | Not built. It is a new stored form, and has one set of homes, so a third peer's correction reaches only one campus |
+| **Each entry travels under its own birth** | Chosen. Its first form, of 60 lines, passed 34 of the 69 shrunk histories |
+
+- `Life.birthOf` says which birth a support is known by. Entries of one origin stay one, as two attempts that show as one result do: apart, `4-a-host-merges-two-courses-of-one-campus` reported a stopped chase.
+- At most four entries of a row go along one mapping, or a course that 300 campuses have entered would be quadratic. A fifth still parts when its own campus renames it, since the others stay. What is lost beyond four is that a third peer's new number may miss it.
+- `Parting` gives a row the next birth when its first entry leaves, and splits off the entries that a correction is for. A correction names the first entry that its author saw, and its `saw` says how late the last one was. One of an earlier log says nothing, and is for all.
+- An own new number ends only the own entry, takes only own values along, and does not cascade to other peers' children. A campus's own reference notes only its own entry.
+- Each entry carries its own values and third peers' corrections, and none of another entrant's (`Derivation.lessOtherEntries`). When each carried the merged winners, a campus that was away when the other entry left had no name for the one that stayed.
+- A correction goes home to each entry, and is withdrawn from one that leaves (`Parting.hasTakenAway`). A host with ids logs a new name once for each entry, since their campuses follow one by one.
+
+| wrong first form | what happened |
+|---|---|
+| The birth was shed only in a live row | A row under a corrected key went on under the birth that had left, and the correction went to and fro until the last round |
+| The own entry was ended like an accepted delete | Taking the old number back was refused, since a mere new key is no news to such a delete |
+| A gathered row that a relay passes on counted as an entry | It has a `latest` as soon as it has a value. Only its support's NULL tells it from an entry |
+| A moved row always took its code's id along | Where a campus had its own row under that name, third peers' exams went with the one that left |
+| Deleting an own row with an id also hid the other's entry | `3-a-delete-that-frees-its-children-leaves-no-placeholder` expects a placeholder back. Only a cascade does it now |
+| A correction was left with an entry with an id that parted, since withdrawing it seemed to fail on a diamond | The cause was elsewhere: the other entry's return went to the home with the strongest value, and not to its own |
+| Each entry spoke with the merged row's name | In a swap two exams are one for a round, and each sent the other's student home. One was lost |
+| A child of both entries followed the one that had parted when the other was deleted | Tried and taken back. If Bo was entered under Ada's number, her exam would go to him |
+
+## A name on each exam
+
+A flat campus's exam gathered its student at the next peer, which sent her back, so the exam kept its own parent under the old number. Now a head that gathers a parent is only an update of that row,
+if the exam's own parent has come from there or another mapping states it (`NamedParent.entryAt`). That passed 12 of the 14 shrunk histories with such a campus. The same holds where only exams are mapped to a home with ids, which had shown her twice during each outage.
+
+A flat campus without a table of students has no parent to note. Its new exam now notes the parent that the copies of her other exams name, if the key begins with the student, and so is held if her number has passed on.
+A new number also hides the gathered supports that its author had not seen (`Claim.RENAMED`): they had kept the old row alive, the newcomer merged with it, and Bo got Ada's exam and her name with nothing held.
+
+## The refusal
+
+`KeyTravel` works out, with the rest of a compiled definition, where each parent's number gets to by copies of its row, and where only by children. `KeptKeys` refuses a new number if one of the latter has the row from a table on its route.
+A walk over the mappings at the time of the edit was not built, since it would decode all of a network's mappings in one turn.
+
+`LEDGER` has a new feature, `EXAMS_HOME`, and works out the peers that must be named from its own links. It no longer excuses any other refusal of a new number.
+
+For a student who is only gathered and has her number as her primary key, a cure was tried: her exams followed as corrections, and were not entered anew. It was two lines, and right between two peers.
+But it made her name a correction on each exam, its undo was refused once the office's edits followed her, and through a relay with a table of students it never came to rest and lost that relay's note. So that edit is refused where anything leads back.
+With an id and a `UNIQUE` number it was a correction already, and now also gets home by way of a relay.
+
+## What is left
+
+The 400 seeds from 20000 fail 4 now, with the other changes to new numbers of the same day. Of 250 fresh seeds that all have two entries, 15 failed before the last of these fixes, which mended 7 of their shrunk histories.
+
+- On a triangle with ids, a third peer's correction can stay with the entry that leaves too, since it comes round.
+- A laptop has its campus's entry and another's under two ids, so its own note shows under both numbers once they part. If it renumbers its own entry offline, the other's is missing there until it is back.
+- A campus with ids that renumbers a visitor for itself, and gets her exams from a third campus by a mapping that names her, has a nameless second student under the old number (`LEDGER --with EXAMS_HOME`).
+- A campus without a table of students enters an exam, and a campus that does not get it back by itself renumbers her. The exam keeps her under the old number too.
+- `simulate --only 780016` disagrees with the oracle of holds. The exam shows under the course that its author chose, but notes the birth of an entry that has left, which a gathered row has kept.
+- A laptop of format 11 that renumbers a visitor logs a delete and an insert. Its campus's regrade of her exam is then listed as orphaned. One of format 14 keeps the regrade. Both were tried by hand, on real peers.

@@ -1,0 +1,96 @@
+# Where grading week's time goes
+
+**Problem.** Runs at the full size were void, and said only how late the edits were. `week` now says for each phase when half, nine in ten and all of the peers had finished, and what their threads did until then ([the method](../docs/benchmark.md#what-is-measured)).
+A machine in the tables below is one peer's process. All 300 and the driver share 32 quiet AMD EPYC cores and one disk. The network has 50 million rows, from seed 41027.
+
+## The limits, and how they are counted
+
+| phase | least time | counted from |
+|---|---|---|
+| Start | 3.4 s | The peers read 4.8 GB as they start, and [this disk](syncs-of-a-crowd.md) moves 1.4 GB/s. That takes loading and compiling code as free, which it is not for a JVM: a peer that starts alone takes 2.3 s of a core, or 22 s for all |
+| Load | 150 s | 50 million rows at the 96 µs of the bare prototype, on 32 cores. Writing the 33 GiB would take 26 s |
+| The peak | 1.5 cores | 15,000 derived rows a second at 96 µs |
+| One edit | 8 ms | Six hops out, the answers back and the seal out are 18 turns. Each takes a wake-up, a sync, a frame and its TLS: 0.45 ms at [cold prices](roofline-of-a-crowd.md) |
+| The largest sheet | 140 ms | The same, with 200 rows at 96 µs at each of seven campuses in turn |
+
+## Before: d202082c
+
+That is 7673e4d9 with the meter. One load, and then three runs, each straight after a start. **All three are void.** The rows were not checked.
+
+| | start | load | 5,000/s for 120 s, first after the load | 2,500/s for 60 s | 5,000/s for 60 s |
+|---|---|---|---|---|---|
+| took; limit | 67 s; 3.4 s | 709 s; 150 s | 423 s until quiet; 120 s | 67 s; 60 s | 207 s; 60 s |
+| half of the peers had finished | 65.5 s | 73 s | 179 s | 63.4 s | 105 s |
+| nine in ten | 66.1 s | 223 s | 189 s | 63.4 s | 106 s |
+| the last | 66.4 s | 705 s | cut off at 190 s | 63.5 s | cut off at 106 s |
+| an edit, from when due: typical; slowest 1% | | | 44 s; never | 0.92 s; never | 7.8 s; never |
+| cores in user code; kernel; idle or waiting for the disk | 22.4; 1.5; 7.7 | 29.9; 1.9; 0.1 | 24.9; 2.2; 4.5 | 22.5; 2.8; 5.8 | 23.7; 1.9; 5.9 |
+| MB/s written | 41 | 277 | 451 | 226 | 227 |
+| engines: computing | | 7.3% | 5.4% | 5.8% | 5.0% |
+| in the kernel, which has all sending | | 0.2% | 0.3% | 0.6% | 0.3% |
+| on disk | | 0.2% | **46.2%** | 0.9% | 3.6% |
+| waiting for a core | | 36.8% | 12.5% | 5.8% | 14.4% |
+| waiting for the collector or a lock | | 8.0% | 1.3% | 0.4% | 1.0% |
+| waiting for a neighbour, a client or the tick | | 47.4% | 34.3% | 86.5% | 75.6% |
+| the busiest engine: computing; idle | | c000: 50%; 18% | c143: 58%; 0.5% | c245: 88%; 1.3% | c245: 76%; 1.8% |
+| seconds of a core: engines; compilers; collector | | 12,408; 1,973; 1,857 | 3,190; 702; 310 | 1,291; 983; 90 | 1,708; 852; 139 |
+
+In the last run `perf record -a -g` sampled all cores from second 30 to 50. Of the busy samples 61% were in Java code, 15% in RocksDB, 12% in the JVM itself, 4% in the kernel's calls for files, and **1.4% in those for sockets**.
+
+Why the last were last:
+
+- **Start:** there is no tail, since a crowd compiles first and opens together. All of it is computing.
+- **Load:** more work. The tail is two thirds of the phase, and is the three largest campuses, each of which enters its rows through one thread. c000's computed for 350 s, and queued for a core for 113 s.
+- **The peak:** more work, at three small campuses. c245, c143 and c295 were never idle, at half the rate too, while the other engines were idle for three quarters of their time. All others waited for those three, since an origin seals in order.
+  A peer's finish hides that: the catalogue's edit reaches every peer each second, so all finish together.
+- **The first run after a load** also waited for the disk, at every peer alike. Half the rate wrote as many bytes as the whole, so the bytes follow the turns, and not the rows.
+
+## After: 67e8932b
+
+It has [the cure for those three campuses](the-last-campus.md), optimises the largest peers first, and has [cheaper rows and a compressed log](fourth-cost-of-a-row.md). Those were measured together here; their own pages have what is known of each alone.
+All four runs are of 5,000 edits a second for 120 s. The fourth followed the third with no start between. After it none of 57,794,762 rows differed.
+
+| | start | load | first after the load | second | third | fourth |
+|---|---|---|---|---|---|---|
+| took; limit | 76 s; 3.4 s | 771 s; 150 s | 139 s; 120 s. **Void** | 122 s | 122 s | 122 s |
+| half of the peers had finished | 74.3 s | 78 s | 138.6 s | 122.1 s | 122.0 s | 121.8 s |
+| nine in ten | 75.5 s | 235 s | 138.6 s | 122.2 s | 122.2 s | 121.9 s |
+| the last | 75.8 s | 767 s | 138.7 s | 122.3 s | 122.3 s | 122.1 s |
+| an edit, from when due: typical; slowest 1%; slowest | | | 8.7; 75; 84 s | 1.1; 3.8; 6.4 s | 1.5; 4.9; 8.1 s | 1.6; 3.1; 4.8 s |
+| cores in user code; kernel; idle or waiting for the disk | 25.0; 1.4; 5.2 | 29.6; 2.2; 0.1 | 23.2; 2.8; 5.5 | 24.2; 3.2; 4.0 | 24.4; 3.3; 3.7 | 24.0; 3.6; 3.7 |
+| MB/s written | 50 | 176 | 543 | 332 | 303 | 325 |
+| engines: computing | | 7.3% | 5.4% | 6.7% | 6.8% | 6.7% |
+| in the kernel | | 0.3% | 0.5% | 0.6% | 0.7% | 0.7% |
+| on disk | | 0.1% | **48.0%** | 3.2% | 11.4% | 15.8% |
+| waiting for a core | | 38.3% | 11.6% | 11.6% | 13.1% | 12.7% |
+| waiting for the collector or a lock | | 8.2% | 0.7% | 0.3% | 0.4% | 0.4% |
+| waiting for a neighbour, a client or the tick | | 45.9% | 33.9% | 77.6% | 67.7% | 63.8% |
+| c000: computing; on disk; idle | | 58; 3; 15% | 37; 46; 1% | 54; 12; 14% | 49; 27; 8% | 47; 36; 2% |
+| seconds of a core: engines; compilers; collector | | 12,591; 2,982; 1,615 | 2,422; 430; 145 | 2,653; 189; 64 | 2,701; 211; 71 | 2,673; 186; 70 |
+| µs a derived row | | 529 | 1,670 | 1,513 | 1,529 | 1,509 |
+
+**What it cost elsewhere:** the start took 9 s longer, the load 62 s longer, and the peers had 85 GiB after the load where they had 80. Each is one run, on another machine of the same kind.
+
+Why the last are last now: the two largest campuses have the most work, and their one thread also waits for each of its syncs. The slowest edits of the second and third runs came with long turns in the first four seconds, which mostly queued for a core.
+
+## What stands in the way
+
+The peak takes 28 cores against a limit of 1.5, and a typical edit 1.1 to 1.6 s against 8 to 140 ms. So we are far from twice the limit.
+
+1. **A row costs 16 times the prototype's**, and three times what it costs in the load, where turns are large. So most of it is the cost of turns, in code of the first compiler. Cheaper rows did not show in a real crowd. Next: fewer turns for each delivery, and optimised code for all.
+2. **The disk is nearly a limit too.** The engines' share on disk grew from 3 to 16% over three runs at equal bytes, so a run of ten minutes may well be void. It has not been tried on this build. Next: sync a batch while the next turn runs, which would free up to a third of c000's thread.
+3. **The first run after a load** writes 210 MB/s more, and its compactions take three times the processor time. That it is those which the syncs queue behind is still a guess. Next: compact at rest, or limit their rate.
+4. **A campus has one thread.** That is two thirds of the load's time, and the limit on [twelve machines](the-last-campus.md), at between 7,500 and 10,000 edits a second.
+
+## 7673e4d9 against ddbad5c7, with few rows
+
+Alternating on the same kind of machine: 300 peers, one million rows, seed 41027, 5,000 edits a second for 30 s straight after a start. The rows were not checked. The host kept cores from the first pair, and both of those runs are void.
+
+| | ddbad5c7 | 7673e4d9 |
+|---|---|---|
+| p99 from when due | 27.3, 4.5, 6.6 s | 17.0, 3.6, 5.0 s |
+| the slowest | 29.3, 6.1, 7.6 s | 18.7, 5.2, 7.3 s |
+| µs a derived row | 1,509, 1,171, 1,163 | 1,400, 1,206, 1,174 |
+| start, run and stop | 131, 94, 97 s | 135, 108, 112 s |
+
+So the three campuses' trouble needs many rows to show.

@@ -1,0 +1,97 @@
+package org.crosswalk.lab.costs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.value.Value;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Grades go round a ring, and corrections the other way. So a new exam meets itself halfway, and what it says of its course changes once more
+ * before the transaction is over. That is no news to the course's other exams.
+ */
+class CourseOnARingTest {
+    private static final String BY_CODE = """
+        CREATE TABLE course (code TEXT PRIMARY KEY, title TEXT NOT NULL);
+        CREATE TABLE exam (student INTEGER, course TEXT REFERENCES course, grade INTEGER, PRIMARY KEY (student, course));
+        """;
+    private static final String BY_ID = """
+        CREATE TABLE course (id INTEGER PRIMARY KEY, code TEXT NOT NULL UNIQUE, title TEXT NOT NULL);
+        CREATE TABLE exam (student INTEGER, course INTEGER REFERENCES course, grade INTEGER, PRIMARY KEY (student, course));
+        """;
+    private static final Value ART = new Value.Text("ART1");
+    private static final int NEW_EXAMS = 5;
+
+    /** So that an exam comes the other way first. */
+    private static final long FORWARD_LAG_MS = 100;
+
+    /** A campus with an i has ids for its courses. The first is home. */
+    @ParameterizedTest
+    @ValueSource(strings = {"cccccc", "ciicc", "ccciii", "cicici", "ciciii", "ciiiii", "ciiiiiii"})
+    void aNewExamReadsNoOtherExam(String ring) {
+        assertThat(readsForNewExams(ring, 300)).isLessThan(2 * readsForNewExams(ring, 20));
+    }
+
+    private static long readsForNewExams(String ring, int exams) {
+        SmallNetwork network = network(ring);
+        commit(network, List.of(network.insert("p0", "course", ART, new Value.Text("Art"))));
+        commit(
+                network,
+                IntStream.range(0, exams)
+                        .mapToObj(student -> exam(network, student))
+                        .toList());
+        network.bench.lag((from, to) -> from.compareTo(to) < 0 ? FORWARD_LAG_MS : 0);
+        commit(network, List.of(exam(network, exams)));
+        network.bench.report(1);
+
+        IntStream.rangeClosed(1, NEW_EXAMS).forEach(more -> commit(network, List.of(exam(network, exams + more))));
+        Costs costs = network.bench.costs();
+        long reads = costs.of(Costs.Count.GETS) + costs.of(Costs.Count.SCANS) + costs.of(Costs.Count.SCANNED_KEYS);
+        for (int at = 0; at < ring.length(); at++) {
+            assertThat(network.rows("p" + at, "exam")).hasSize(exams + 1 + NEW_EXAMS);
+            assertThat(network.rows("p" + at, "course")).hasSize(1);
+        }
+        return reads;
+    }
+
+    private static SmallNetwork network(String ring) {
+        Map<String, String> schemas = new HashMap<>();
+        StringBuilder mappings = new StringBuilder();
+        for (int at = 0; at < ring.length(); at++) {
+            int next = (at + 1) % ring.length();
+            schemas.put("p" + at, ring.charAt(at) == 'i' ? BY_ID : BY_CODE);
+            mappings.append("mapping grades%d: %s -> %s.%n"
+                    .formatted(at, withCourse(ring, at, ", title: t"), withCourse(ring, next, ", title: t")));
+            mappings.append("mapping corrections%d: %s -> %s.%n".formatted(at, grade(ring, next), grade(ring, at)));
+        }
+        return new SmallNetwork(schemas, mappings.toString());
+    }
+
+    private static String withCourse(String ring, int at, String more) {
+        return (ring.charAt(at) == 'i'
+                        ? "p%1$d.exam(student: s, course: i%1$d, grade: g), p%1$d.course(id: i%1$d, code: c%2$s)"
+                        : "p%1$d.exam(student: s, course: c, grade: g), p%1$d.course(code: c%2$s)")
+                .formatted(at, more);
+    }
+
+    private static String grade(String ring, int at) {
+        return ring.charAt(at) == 'i'
+                ? withCourse(ring, at, "")
+                : "p%d.exam(student: s, course: c, grade: g)".formatted(at);
+    }
+
+    private static Edit exam(SmallNetwork network, int student) {
+        return network.insert("p0", "exam", new Value.Int(student), ART, new Value.Int(6));
+    }
+
+    private static void commit(SmallNetwork network, List<Edit> edits) {
+        network.bench.submit("p0", null, edits, outcome -> assertThat(outcome).isInstanceOf(Outcome.Committed.class));
+        network.bench.settle();
+    }
+}
