@@ -17,6 +17,7 @@ import org.crosswalk.lab.process.Api;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Machine;
 import org.crosswalk.lab.process.Patience;
+import org.crosswalk.lab.process.Ports;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Status;
@@ -38,7 +39,7 @@ record Trial(Ring ring, int seconds, int rate, List<Harm> harms, int faultsAtOnc
 
     Logbook run() throws IOException, InterruptedException {
         Logbook logbook = new Logbook(ring);
-        try (Fleet fleet = new Fleet(ring.files(Fleet::freePort), logbook)) {
+        try (Fleet fleet = new Fleet(ring.files(Ports::free), logbook)) {
             fleet.start(ring.names());
             runTogether(jobs(fleet, logbook));
             logbook.calmSinceMs = logbook.nowMs();

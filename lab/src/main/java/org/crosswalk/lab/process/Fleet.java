@@ -1,8 +1,6 @@
 package org.crosswalk.lab.process;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,8 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.model.api.Status;
@@ -28,18 +24,6 @@ import org.jspecify.annotations.Nullable;
  * addresses are those of {@link Line}s, so that any direction between any two can be cut.
  */
 public final class Fleet implements AutoCloseable {
-    /** Below the ports that the system gives to outgoing connections, one of which could take a dead peer's. */
-    private static final int FIRST_PORT = 14_000;
-
-    private static final int PORTS = 18_000;
-
-    /** Tests run in several JVMs at once. Each keeps to its own ports, since a port is free again while its peer is down. */
-    private static final int FORK = Integer.getInteger("crosswalk.fork", 0);
-
-    private static final int MOST_FORKS = 8;
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(PORTS));
-
     private final Path folder = Files.createTempDirectory("crosswalk-lab-");
     private final Network network;
     private final Map<String, Machine> machines = new TreeMap<>();
@@ -47,7 +31,7 @@ public final class Fleet implements AutoCloseable {
     private final Set<List<String>> cuts = ConcurrentHashMap.newKeySet();
     private final Thread killer = new Thread(() -> machines.values().forEach(Machine::kill));
 
-    /** No peer is started yet. The files' addresses must be {@code 127.0.0.1} with a {@link #freePort}. */
+    /** No peer is started yet. The files' addresses must be {@code 127.0.0.1} with a {@link Ports#free}. */
     public Fleet(Map<String, String> files, Follower.Listener listener) throws IOException {
         network = NetworkReader.read(files);
         Path shared = folder.resolve("_network");
@@ -62,18 +46,6 @@ public final class Fleet implements AutoCloseable {
             machines.put(peer.name(), new Machine(peer.name(), own, home, api, new Follower(api, listener)));
         }
         Runtime.getRuntime().addShutdownHook(killer);
-    }
-
-    public static int freePort() {
-        for (int tries = 0; tries < PORTS; tries++) {
-            int port = FIRST_PORT + (NEXT_PORT.incrementAndGet() * MOST_FORKS + FORK) % PORTS;
-            try (ServerSocket probe = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
-                return probe.getLocalPort();
-            } catch (IOException _) {
-                // It is taken.
-            }
-        }
-        throw new IllegalStateException("no port is free");
     }
 
     public Network network() {

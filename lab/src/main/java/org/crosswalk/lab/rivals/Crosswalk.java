@@ -12,10 +12,10 @@ import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.host.json.Json;
-import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Folders;
 import org.crosswalk.lab.process.Machine;
 import org.crosswalk.lab.process.Patience;
+import org.crosswalk.lab.process.Ports;
 import org.crosswalk.model.network.Network;
 
 /** A chain of Crosswalk peers, which talk to each other directly and are used through the HTTP API. */
@@ -115,7 +115,7 @@ final class Crosswalk implements Chain.Severable {
             files.put("peers/p" + peer + "/schema.sql", Exam.table(Exam.gradeColumn(peer)));
             files.put(
                     "peers/p" + peer + "/peer.toml",
-                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(Fleet.freePort(), Fleet.freePort()));
+                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(Ports.free(), Ports.free()));
             if (peer > 0) {
                 files.put(
                         "mappings/p" + peer + ".map",

@@ -19,7 +19,7 @@ import java.util.Properties;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.Stream;
-import org.crosswalk.lab.process.Fleet;
+import org.crosswalk.lab.process.Ports;
 
 /** One PostgreSQL server on loopback, with its own data and log, as each Crosswalk peer has. */
 final class Postgres {
@@ -44,7 +44,7 @@ final class Postgres {
         jit = off
         """;
 
-    final int port = Fleet.freePort();
+    final int port = Ports.free();
 
     private final Driver driver;
     private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();

@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.stream.IntStream;
-import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Patience;
+import org.crosswalk.lab.process.Ports;
 
 /** Beside each PostgreSQL server, one SymmetricDS process, which renames the grade on its way to the next. */
 final class SymmetricDs extends PostgresChain {
@@ -33,7 +33,7 @@ final class SymmetricDs extends PostgresChain {
     SymmetricDs(Yard yard, int peers, Postgres.Installation postgres, Installation installation) throws IOException {
         super(yard, peers, postgres.with(POSTGRES_SETTINGS));
         this.installation = installation;
-        ports = IntStream.range(0, peers).mapToObj(_ -> Fleet.freePort()).toList();
+        ports = IntStream.range(0, peers).mapToObj(_ -> Ports.free()).toList();
         for (int peer = 0; peer < peers; peer++) {
             describeChain(peer);
             start(yard, peer);

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.crosswalk.host.definition.NetworkReader;
-import org.crosswalk.lab.process.Fleet;
+import org.crosswalk.lab.process.Ports;
 import org.crosswalk.model.network.Network;
 
 /** One scenario file. A failure is an {@link AssertionError} that names the line, what it expected and what there was. */
@@ -86,7 +86,7 @@ public final class Scenario {
 
     public void playOnProcesses() throws IOException {
         History history = new History();
-        try (ProcessBackend backend = new ProcessBackend(setting.files(Fleet::freePort), history)) {
+        try (ProcessBackend backend = new ProcessBackend(setting.files(Ports::free), history)) {
             play(new Story(backend.network()), backend, history, "on processes", _ -> true);
         }
     }

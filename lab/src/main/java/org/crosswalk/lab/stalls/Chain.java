@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import org.crosswalk.lab.process.Api;
 import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Follower;
+import org.crosswalk.lab.process.Ports;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
@@ -51,7 +52,7 @@ final class Chain implements AutoCloseable {
             files.put("peers/" + peer + "/schema.sql", schema);
             files.put(
                     "peers/" + peer + "/peer.toml",
-                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(Fleet.freePort(), Fleet.freePort()));
+                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"\n".formatted(Ports.free(), Ports.free()));
             if (i + 1 < peers.size()) {
                 files.put(
                         "mappings/" + peer + ".map",

@@ -14,6 +14,7 @@ import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Follower;
 import org.crosswalk.lab.process.Machine;
 import org.crosswalk.lab.process.Patience;
+import org.crosswalk.lab.process.Ports;
 import org.crosswalk.lab.sim.Tables;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
@@ -197,7 +198,7 @@ class SmallHeapTest {
             files.put("peers/" + peer + "/schema.sql", schema);
             files.put(
                     "peers/" + peer + "/peer.toml",
-                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"".formatted(Fleet.freePort(), Fleet.freePort()));
+                    "api = \"127.0.0.1:%d\"\nlink = \"127.0.0.1:%d\"".formatted(Ports.free(), Ports.free()));
         });
         fleet = new Fleet(files, new Follower.Listener() {
             @Override

@@ -9,8 +9,8 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import org.crosswalk.lab.process.Fleet;
 import org.crosswalk.lab.process.Machine;
+import org.crosswalk.lab.process.Ports;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,7 +32,7 @@ class MishapsTest {
                 .execute(
                         "--dir=" + folder,
                         "--crosswalk=" + launcher,
-                        "--port=" + Fleet.freePort(),
+                        "--port=" + Ports.freeRange(2 * 12),
                         "--peers=12",
                         "--rows=8000",
                         "--rate=50",
