@@ -92,7 +92,10 @@ final class LiveRun {
                 new Description(report).newNumbers(traffic);
             }
             report.heading("Timings");
-            timings(verdict, absences);
+            report.figure("acknowledged, from when due", live.acknowledged.summary());
+            if (audit == null) {
+                timeDeliveries(verdict, lost, absences);
+            }
             readers.finish(this::mayBeAbsent, report);
             after.reportCpuSince(before, watcher.changedRows.sum() - traffic.mix.total(), report);
             after.reportSpace(Census.of(registers), report);
@@ -108,6 +111,8 @@ final class LiveRun {
                     site.settle(options.patienceSeconds);
                 }
                 lost = audit.judge(lost, report);
+                // Only the audit can tell a delivery that never came from one that no step had to name.
+                timeDeliveries(verdict, lost, absences);
             }
             report.faults(
                     "deliveries that came late or never",
@@ -189,8 +194,8 @@ final class LiveRun {
         return verdict;
     }
 
-    private void timings(Tracker.Verdict verdict, Absences absences) {
-        report.figure("acknowledged, from when due", live.acknowledged.summary());
+    private void timeDeliveries(Tracker.Verdict verdict, List<Tracker.Lost> missing, Absences absences) {
+        tracker.timeTheRest(missing);
         report.figure("shown everywhere, from then", live.shown.summary());
         live.shownByKind.forEach((kind, latencies) -> report.figure("  " + kind.label, latencies.summary()));
         report.figure("shown everywhere, from when due", live.shownSinceDue.summary());

@@ -1,5 +1,6 @@
 package org.crosswalk.lab.week;
 
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,6 +29,7 @@ final class Tracker {
     private final Map<String, Flight> flying = new LinkedHashMap<>();
     private final Map<String, Flight> awaitingHolds = new HashMap<>();
     private final Map<Grade, Flight> firstClaims = new HashMap<>();
+    private final List<Flight> unnamed = new ArrayList<>();
 
     /** A registry can show a transaction before its answer has been read. */
     private final Map<String, List<Sighting>> unmatched = new HashMap<>();
@@ -112,7 +114,8 @@ final class Tracker {
 
     /**
      * Stops all clocks. A delivery that is still awaited is excused if a campus on its way is down, if the registry
-     * says that it holds it, or if it only deletes what the registry may never have had. Any other is infinitely late.
+     * says that it holds it, or if it only deletes what the registry may never have had. A transaction with any other is
+     * left for {@link #timeTheRest}.
      */
     synchronized Verdict finish(BitSet down, IntFunction<Set<String>> heldAt, Consortium consortium) {
         over = true;
@@ -134,11 +137,29 @@ final class Tracker {
                     lost.add(new Lost(id, consortium.campus(campus), flight.kindsFor(campus)));
                 }
             }
-            flight.record();
+            if (flight.landed()) {
+                flight.record();
+            } else {
+                unnamed.add(flight);
+            }
         }
         flying.clear();
         awaitingHolds.clear();
         long late = unmatched.values().stream().mapToLong(List::size).sum();
         return new Verdict(deliveries, cutOff, heldNeedlessly, lost, unexpectedSteps + late);
+    }
+
+    /** These deliveries are infinitely late. The others that no step has named needed none, and have no time. */
+    synchronized void timeTheRest(List<Lost> missing) {
+        var byTransaction = Multimaps.index(missing, Lost::transaction);
+        for (Flight flight : unnamed) {
+            List<Lost> its = byTransaction.get(flight.answer.transaction());
+            Arrays.stream(flight.awaited())
+                    .filter(campus ->
+                            its.stream().noneMatch(lost -> lost.campus().index() == campus))
+                    .forEach(flight::excuse);
+            flight.record();
+        }
+        unnamed.clear();
     }
 }

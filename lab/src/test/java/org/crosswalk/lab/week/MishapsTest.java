@@ -45,6 +45,7 @@ class MishapsTest {
         Files.writeString(folder.resolve("report.txt"), report);
         assertThat(exit).withFailMessage(() -> summary + report).isZero();
         assertThat(report).as(() -> summary).contains("WIPE", "KILL", "FREEZE", "OFFLINE", ": 0 differences");
+        assertThat(report).doesNotContain("slowest never");
     }
 
     private static String findingsIn(String report) {

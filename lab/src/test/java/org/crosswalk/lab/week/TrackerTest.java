@@ -75,9 +75,21 @@ class TrackerTest {
         tracker.shown("a", near, 20 * MS);
         tracker.held("a", far, 20 * MS);
 
-        assertThat(tracker.finish(new BitSet(), _ -> Set.of(), consortium).lost())
-                .hasSize(1);
+        List<Tracker.Lost> lost =
+                tracker.finish(new BitSet(), _ -> Set.of(), consortium).lost();
+        tracker.timeTheRest(lost);
+        assertThat(lost).hasSize(1);
         assertThat(lane.shown.percentileMs(99)).isInfinite();
+    }
+
+    @Test
+    void anEditThatTheAuditFindsAtARegistryIsTimedByTheOthers() {
+        answer(correction(0, null), "a", "1", 10);
+        tracker.shown("a", near, 30 * MS);
+        tracker.finish(new BitSet(), _ -> Set.of(), consortium);
+
+        tracker.timeTheRest(List.of());
+        assertThat(lane.shown.percentileMs(100)).isCloseTo(20, within(0.1));
     }
 
     @Test
