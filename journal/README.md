@@ -1,6 +1,6 @@
 # Journal
 
-One page for each key decision: the problem, what was tried, what failed, and why the choice was made. [The manual](../docs/architecture.md) describes today's product. [`bugs/`](bugs) has a page for each bug, most of them of the earlier cores.
+One page for each key decision: the problem, what was tried, what failed, and why the choice was made. [The manual](../docs/development/architecture.md) describes today's product. [`bugs/`](bugs) has a page for each bug, most of them of the earlier cores.
 
 ## Today's core, the third
 

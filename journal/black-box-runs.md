@@ -2,7 +2,7 @@
 
 > But for [its last two sections](#earlier-runs-of-the-second-core), this page is about the first core, which [was replaced](second-core.md) after commit 8910e27.
 
-[The manual](../docs/faults.md) has the method. These are the earlier runs, each a single one, and [the last](#the-last-runs-of-the-first-core) follow. All the earlier ones on three machines failed.
+[The manual](../docs/development/faults.md) has the method. These are the earlier runs, each a single one, and [the last](#the-last-runs-of-the-first-core) follow. All the earlier ones on three machines failed.
 
 ## Three machines
 
@@ -152,7 +152,7 @@ All but [the last table](#later-commits) are from commit 5d4241b, on seeds that 
 | 5 | **Broken**: 300 peers did not converge, connected neighbours waited over 10 s in 8 of 9 real rings, and at least 5 of 100,000 random networks came to rest on wrong tables |
 
 These runs do not look at what leaves a peer in readable form, and change no definition and retire no peer. Distrust, `accept_deletes` and wrong clocks are only in the simulator's.
-Those are left to [the scenarios](../docs/faults.md#what-no-test-on-real-processes-covers).
+Those are left to [the scenarios](../docs/development/faults.md#what-no-test-on-real-processes-covers).
 
 ### Three machines
 
@@ -169,7 +169,7 @@ which [reach every peer](the-board.md).
 
 ### One machine
 
-`faults --peers 8 --seconds 90`. Only `ConnectedPeersGoOn` failed, and the other ten [checkers](../docs/scenarios.md#the-fault-test) passed in all nine runs.
+`faults --peers 8 --seconds 90`. Only `ConnectedPeersGoOn` failed, and the other ten [checkers](../docs/development/scenarios.md#the-fault-test) passed in all nine runs.
 
 | with | seed | transactions | slowest sheet to an unharmed neighbour | versions of a sheet that never showed there |
 |---|---|---|---|---|
@@ -201,7 +201,7 @@ A checker keeps only three complaints for each peer, so there may have been more
 
 In the few tangled rings that were traced, neighbours waited for a stuck binding, for a correction by a campus that does not route its row, or for a recovery. None of those is [bounded](../docs/guarantees.md#waiting-for-a-peer).
 
-[The simulator](../docs/testing.md#the-simulator) played 100,000 seeds from 300000000 with all default features, 3,125 on each of 32 machines. `simulate --seed N` plays one again.
+[The simulator](../docs/development/testing.md#the-simulator) played 100,000 seeds from 300000000 with all default features, 3,125 on each of 32 machines. `simulate --seed N` plays one again.
 
 | verdict | seeds | for example |
 |---|---|---|
@@ -221,7 +221,7 @@ A seed ends at its first objection, so the table hides wrong final tables behind
 
 Of the turns with steps in the seeds that passed, 1,667,732 were judged exactly, 917,652 within the limit, and 51,986 not at all.
 
-[Storms](../docs/testing.md#grading-week-in-virtual-time), 1,024 of each kind:
+[Storms](../docs/development/testing.md#grading-week-in-virtual-time), 1,024 of each kind:
 
 | test | from seed | passed | wrong | unfinished | storms with each finding |
 |---|---|---|---|---|---|

@@ -27,7 +27,7 @@ A throw-away program compared the numbers, the atlas and `Reach` of the build be
 
 ## Results
 
-The processor time for a derived row is that of [`count`](../docs/benchmark.md#three-thousand-peers), three runs each, the first two kinds alternating. No row differed.
+The processor time for a derived row is that of [`count`](../docs/development/benchmark.md#three-thousand-peers), three runs each, the first two kinds alternating. No row differed.
 A start is that of one real process with empty tables, a class cache and both compilers, three runs each. Its laptops had one course and one edition each.
 
 | | 300 campuses | with 2,700 laptops | 3,000 campuses |

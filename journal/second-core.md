@@ -87,4 +87,4 @@ the search for needless reliances, which was at the top of the stack, had gained
 ## What it costs
 
 Waiting is stricter. The first core let any arrival of an edit excuse all of its stuck parts, which was where its half transactions came from. Without that, more is held during an outage although nothing of it
-turns out to be missing. And every match sends its own derivation of a gathered row, so a join of a table with itself on a cycle that invents keys is dearer than it was. [The guarantees](../README.md#known-issues) list what is left.
+turns out to be missing. And every match sends its own derivation of a gathered row, so a join of a table with itself on a cycle that invents keys is dearer than it was. [The guarantees](../docs/known-issues.md) list what is left.

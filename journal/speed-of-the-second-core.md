@@ -63,7 +63,7 @@ No run had a late delivery, or a difference in its 143,826 rows.
 
 ## 100 peers on 8 cores
 
-This is [the grading-week benchmark](../docs/benchmark.md), with fsync and TLS on, on an otherwise idle machine with 32 AMD EPYC cores. The peers have 8 of them, and the driver 8 others.
+This is [the grading-week benchmark](../docs/development/benchmark.md), with fsync and TLS on, on an otherwise idle machine with 32 AMD EPYC cores. The peers have 8 of them, and the driver 8 others.
 
 ```sh
 week="bin/crosswalk-lab week --dir /tmp/week"

@@ -3,7 +3,7 @@
 ## The problem
 
 Student systems give every table a surrogate id. In the standard week two families of eight have one, one level deep, and nobody names a row by its placeholder.
-So the benchmark said little about the schemas that users have. [The manual](../docs/benchmark.md#the-surrogate-week) describes what was built.
+So the benchmark said little about the schemas that users have. [The manual](../docs/development/benchmark.md#the-surrogate-week) describes what was built.
 
 ## Choices
 

@@ -66,7 +66,7 @@ Each study had made every mapping's body and heads again, and each search had wo
 
 ## On three machines
 
-Three runs of [the audit](../docs/faults.md#on-separate-machines) with 300 peers, 300,000 rows and seed 3. The nodes' speeds differ: those of the third run were slower before any fault, so it does not compare.
+Three runs of [the audit](../docs/development/faults.md#on-separate-machines) with 300 peers, 300,000 rows and seed 3. The nodes' speeds differ: those of the third run were slower before any fault, so it does not compare.
 The shares of time are from 100 to 200 thread dumps of working peers on one machine. Taking those disturbed the first two runs a little.
 
 | | before | with all the above, and 8 MB of the board in the heap | 24 MB, and a swamped origin brakes | that, and a rest between decisions |

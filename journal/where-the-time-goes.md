@@ -1,6 +1,6 @@
 # Where grading week's time goes
 
-**Problem.** Runs at the full size were void, and said only how late the edits were. `week` now says for each phase when half, nine in ten and all of the peers had finished, and what their threads did until then ([the method](../docs/benchmark.md#what-is-measured)).
+**Problem.** Runs at the full size were void, and said only how late the edits were. `week` now says for each phase when half, nine in ten and all of the peers had finished, and what their threads did until then ([the method](../docs/development/benchmark.md#what-is-measured)).
 A machine in the tables below is one peer's process. All 300 and the driver share 32 quiet AMD EPYC cores and one disk. The network has 50 million rows, from seed 41027.
 
 ## The limits, and how they are counted

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Pins every byte that a {@link Specimen} stores and sends to the version that it is written under. Each version has a file
- * of digests in {@code formats/}. docs/testing.md says what to do when this fails.
+ * of digests in {@code formats/}. docs/development/testing.md says what to do when this fails.
  */
 class FormatsTest implements Observer {
     private final Specimen specimen = new Specimen(this);
@@ -99,7 +99,9 @@ class FormatsTest implements Observer {
             Files.writeString(recorded, digests);
         }
         assertThat(recorded)
-                .as("the bytes have changed, so their version must (docs/testing.md); today's digests are in %s", today)
+                .as(
+                        "the bytes have changed, so their version must (docs/development/testing.md); today's digests are in %s",
+                        today)
                 .hasContent(digests.toString());
     }
 }
