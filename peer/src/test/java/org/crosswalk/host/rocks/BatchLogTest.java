@@ -115,6 +115,43 @@ class BatchLogTest {
         assertThat(segments()).hasSize(1);
     }
 
+    /** What lies behind the last record is then no zeros, but whole records and spares of the same lengths. */
+    @Test
+    void aFlushedSegmentIsWrittenOverAndNothingOfItComesBack(@TempDir Path cut) throws IOException {
+        Random random = new Random(5);
+        try (BatchLog log = new BatchLog(folder, 0)) {
+            for (int filled = 0; filled < 2; filled++) {
+                while (!log.isSegmentFull()) {
+                    log.append(RocksStoreTest.bytes(random, 9_000));
+                    log.syncWithSpare();
+                }
+                if (filled == 0) {
+                    log.roll(0);
+                }
+            }
+            long flushed = log.nextNumber() - 1;
+            byte[] old = Files.readAllBytes(segments().getFirst());
+            log.roll(flushed);
+            assertThat(segments()).hasSize(2);
+            Path segment = segments().getLast();
+            assertThat(Arrays.equals(Files.readAllBytes(segment), old)).isTrue();
+            assertThat(BatchLog.readAfter(folder, flushed)).isEmpty();
+
+            List<byte[]> batches = new ArrayList<>();
+            for (int synced = 0; synced < 8; synced++) {
+                byte[] durable = Files.readAllBytes(segment);
+                batches.add(RocksStoreTest.bytes(random, 9_000));
+                log.append(batches.getLast());
+                log.syncWithSpare();
+                assertThat(BatchLog.readAfter(folder, flushed)).containsExactlyElementsOf(batches);
+                Files.write(cut.resolve(segment.getFileName()), torn(durable, Files.readAllBytes(segment), random));
+                List<byte[]> kept = BatchLog.readAfter(cut, flushed);
+                assertThat(kept).containsExactlyElementsOf(batches.subList(0, Math.max(synced, kept.size())));
+            }
+            assertThat(segment).hasSize(old.length);
+        }
+    }
+
     @Test
     void aMissingSegmentIsRefusedAndNothingIsTouched() throws IOException {
         try (RocksStore store = RocksStore.open(folder)) {
