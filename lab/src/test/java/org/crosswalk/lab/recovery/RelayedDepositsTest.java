@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,6 +163,48 @@ class RelayedDepositsTest {
         net.wipe("north", "relay", "hub");
 
         assertThat(net.cluster.hosts()).allMatch(host -> net.count(host.name(), "exam") == 1);
+    }
+
+    /** Each exam needs its room and room 0. The last transaction is a sheet of both exams, or the one edit that lets both through. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCampusKeepsWhatItsOwnRowsRestOnAndNotWhatOthersDo(boolean isSheet) {
+        String arrows = "north>relay relay>hub?i=1 hub>south relay>east?i=2 east>west";
+        Exams net = new Exams(arrows);
+        net.rewrite(
+                "mappings/north_relay.map", text -> text.replace(" ->", ", north.room(id: i), north.room(id: 0) ->"));
+        net.redefine(arrows);
+        net.enter("north", "room", 2);
+        List<Tau> rooms = net.lastStamps("north", 2).reversed();
+        List<Edit> sheet = List.of(
+                new Edit.Insert(net.table("north", "exam"), Map.of(0, new Value.Int(1))),
+                new Edit.Insert(net.table("north", "exam"), Map.of(0, new Value.Int(2))));
+        List<Edit> gate = List.of(new Edit.Insert(net.table("north", "room"), Map.of(0, new Value.Int(0))));
+        for (List<Edit> edits : isSheet ? List.of(gate, sheet) : List.of(sheet, gate)) {
+            net.cluster.runUntilQuiet();
+            net.cluster.commit("north", null, edits);
+        }
+        net.cluster.runUntilQuiet();
+
+        assertThat(rooms).filteredOn(room -> keeps(net, "south", room)).containsExactly(rooms.getFirst());
+        assertThat(rooms).filteredOn(room -> keeps(net, "west", room)).containsExactly(rooms.getLast());
+
+        net.wipe("north", "relay", "hub", "east", "west");
+
+        assertThat(net.cluster.hosts().stream()
+                        .filter(host -> !List.of("east", "west").contains(host.name())))
+                .allMatch(host -> host.read().rows("exam").containsKey(List.of(new Value.Int(1))));
+    }
+
+    private static boolean keeps(Exams net, String peer, Tau stamp) {
+        return net.host(peer)
+                        .disk()
+                        .get(Space.DEPOSIT
+                                .key()
+                                .number(stamp.origin())
+                                .tau(stamp)
+                                .toBytes())
+                != null;
     }
 
     @Test

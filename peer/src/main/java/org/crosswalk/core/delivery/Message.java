@@ -1,13 +1,17 @@
 package org.crosswalk.core.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
@@ -48,7 +52,15 @@ public record Message(
     /** It follows from an edition that drops rows. The corrections that it takes back stay at their homes. */
     public static final int DROPS = 256;
 
-    /** What the sender needs of an encoded message. {@code named} has the stamps of all transactions that it has something of. */
+    /** It ends the rests of a message in which each change says which of them it needs. Format 15 had none. */
+    private static final Tau BY_CHANGE = Tau.NEVER;
+
+    /**
+     * What the sender needs of an encoded message.
+     *
+     * @param named the stamps of all transactions that it has something of or rests on. Those that only changes for other peers need come
+     *     last, after a {@link Tau#NONE}
+     */
     record Envelope(Tau wave, Tau launched, List<Tau> named) {
         static Envelope read(byte[] body) {
             Decoder in = new Decoder(body);
@@ -61,10 +73,20 @@ public record Message(
             return new Envelope(wave, in.tau(), in.list(() -> in.tau(wave)));
         }
 
+        /** Those whose entries the receiver is to keep. */
+        List<Tau> kept() {
+            int end = named.indexOf(Tau.NONE);
+            return end < 0 ? named : named.subList(0, end);
+        }
+
         /** The latest stamp of each origin. Its seal must follow the message. */
         Collection<Tau> mentioned() {
             Map<Integer, Tau> latest = new LinkedHashMap<>();
-            named.forEach(stamp -> latest.merge(stamp.origin(), stamp, Tau::max));
+            for (Tau stamp : named) {
+                if (stamp.isSome()) {
+                    latest.merge(stamp.origin(), stamp, Tau::max);
+                }
+            }
             return latest.values();
         }
     }
@@ -110,23 +132,64 @@ public record Message(
     public byte[] encode() {
         Encoder out =
                 new Encoder(64 + 80 * changes.size()).number(flags).tau(wave).tau(launched);
-        out.list(named(), stamp -> out.tau(stamp, wave)).number(rests.size());
+        boolean isByChange = !rests.isEmpty()
+                && !is(REPAIR)
+                && !changes.isEmpty()
+                && changes.stream().allMatch(change -> change.rests != null);
+        out.list(named(isByChange), stamp -> out.tau(stamp, wave)).number(rests.size() + (isByChange ? 1 : 0));
+        Map<Tau, Integer> places = new HashMap<>();
+        int place = 0;
         for (Tau rest : rests) {
             out.tau(rest);
+            places.put(rest, place++);
+        }
+        if (isByChange) {
+            out.tau(BY_CHANGE);
         }
         if (note != null) {
             note.write(out);
         }
         for (Change change : changes) {
             change.write(out, wave);
+            if (isByChange) {
+                writePlaces(out, requireNonNull(change.rests), places);
+            }
         }
         return out.toBytes();
     }
 
-    private Set<Tau> named() {
+    private static void writePlaces(Encoder out, Stamps needed, Map<Tau, Integer> places) {
+        for (int i = 0; i < needed.size(); i++) {
+            if (places.get(needed.get(i)) instanceof Integer place) {
+                out.number(1 + place);
+            }
+        }
+        out.number(0);
+    }
+
+    private static Stamps readPlaces(Decoder in, List<Tau> rests) {
+        Stamps needed = Stamps.NONE;
+        for (int place = in.integer(); place > 0; place = in.integer()) {
+            needed = needed.with(Stamps.of(rests.get(place - 1)));
+        }
+        return needed;
+    }
+
+    private Set<Tau> named(boolean isByChange) {
         Set<Tau> stamps = new LinkedHashSet<>();
         stamps.add(wave);
-        stamps.addAll(rests);
+        Set<Tau> ofOthers = new LinkedHashSet<>(isByChange ? rests : List.of());
+        for (int at = 0; at < changes.size() && !ofOthers.isEmpty(); at++) {
+            Stamps needed = requireNonNull(changes.get(at).rests);
+            for (int i = 0; i < needed.size(); i++) {
+                ofOthers.remove(needed.get(i));
+            }
+        }
+        for (Tau rest : rests) {
+            if (!ofOthers.contains(rest)) {
+                stamps.add(rest);
+            }
+        }
         for (Change change : changes) {
             stamps.add(change.tau.txn());
             stamps.add(change.body.root());
@@ -137,8 +200,17 @@ public record Message(
                 }
             }
         }
-        stamps.removeIf(stamp -> stamp.clock() <= 1 || stamp.isEdition());
+        stamps.removeIf(Message::isNoTransaction);
+        ofOthers.removeIf(stamp -> isNoTransaction(stamp) || stamps.contains(stamp));
+        if (!ofOthers.isEmpty()) {
+            stamps.add(Tau.NONE);
+            stamps.addAll(ofOthers);
+        }
         return stamps;
+    }
+
+    private static boolean isNoTransaction(Tau stamp) {
+        return stamp.clock() <= 1 || stamp.isEdition();
     }
 
     public static Message decode(byte[] body) {
@@ -146,10 +218,13 @@ public record Message(
         int flags = in.integer();
         Envelope envelope = Envelope.read(in);
         List<Tau> rests = List.of(in.taus());
+        boolean isByChange = !rests.isEmpty() && rests.getLast().equals(BY_CHANGE);
+        rests = isByChange ? rests.subList(0, rests.size() - 1) : rests;
         RepairNote note = (flags & NOTE) != 0 ? RepairNote.read(in) : null;
         List<Change> changes = new ArrayList<>();
         while (in.hasMore()) {
             changes.add(Change.read(in, envelope.wave));
+            changes.getLast().rests = isByChange ? readPlaces(in, rests) : null;
         }
         return new Message(flags, envelope.wave, envelope.launched, rests, changes, note);
     }

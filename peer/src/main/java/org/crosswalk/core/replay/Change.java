@@ -9,12 +9,14 @@ import org.crosswalk.core.meaning.Given;
 import org.crosswalk.core.meaning.Packing;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Weights;
+import org.jspecify.annotations.Nullable;
 
 /** An event on its way to a row (count 1), its retraction (-1), or for a gathered claim so many matches more. Changes commute. */
 public final class Change {
@@ -45,6 +47,8 @@ public final class Change {
     public Tau start = Tau.NONE;
     /** Which edit of the wave's transaction caused it. */
     public int edit;
+    /** Which of the transactions that its message rests on it needs itself. Null stands for all. */
+    public @Nullable Stamps rests;
     /** At the receiver: where it lands, and by which life of which link it came; 0 is own edits and 1 own rules. */
     @SuppressWarnings("NullAway.Init") // A change on its way to another peer has none, and nobody asks for it there.
     public Rel rel;
@@ -224,6 +228,11 @@ public final class Change {
     Change causedBy(int ofEdit) {
         edit = ofEdit;
         return this;
+    }
+
+    /** Of two sets of {@link #rests}. */
+    static @Nullable Stamps union(@Nullable Stamps some, @Nullable Stamps more) {
+        return some == null || more == null ? null : some.with(more);
     }
 
     /** What it comes to if these matches of a counted claim take the place of the other's. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,11 +22,21 @@ import org.jspecify.annotations.Nullable;
  * so a firing can stop anywhere and go on in a later turn, whatever has come since.
  */
 public final class Firing {
-    /** From which tau on, by which edit of the wave's transaction, and for a slot which tables' readers: see {@link Rel#concerned}. */
-    private record Cause(Tau from, int edit, long tables) {
+    /**
+     * From which tau on, by which edit of the wave's transaction, and for a slot which tables' readers: see {@link Rel#concerned}.
+     *
+     * @param rests as for a {@link Change}
+     */
+    private record Cause(
+            Tau from, int edit, long tables, @Nullable Stamps rests) {
         Cause and(Cause other) {
             Cause earlier = other.from.isBefore(from) ? other : this;
-            return new Cause(earlier.from, earlier.edit, tables | other.tables);
+            return new Cause(earlier.from, earlier.edit, tables | other.tables, Change.union(rests, other.rests));
+        }
+
+        /** A speaker that runs now will have nothing left to say for its other cause. */
+        Cause alsoFor(@Nullable Cause other) {
+            return other == null ? this : new Cause(from, edit, tables, Change.union(rests, other.rests));
         }
     }
 
@@ -61,11 +72,19 @@ public final class Firing {
     }
 
     void wake(Key speaker, Tau from, int edit) {
-        speakers.merge(speaker, new Cause(from, edit, ALL_TABLES), Cause::and);
+        wake(speaker, from, edit, null);
+    }
+
+    void wake(Key speaker, Tau from, int edit, @Nullable Stamps rests) {
+        speakers.merge(speaker, new Cause(from, edit, ALL_TABLES, rests), Cause::and);
     }
 
     void wakeReaders(long slot, Tau from, int edit, long tables) {
-        slots.merge(slot, new Cause(from, edit, tables), Cause::and);
+        wakeReaders(slot, from, edit, tables, null);
+    }
+
+    void wakeReaders(long slot, Tau from, int edit, long tables, @Nullable Stamps rests) {
+        slots.merge(slot, new Cause(from, edit, tables, rests), Cause::and);
     }
 
     /** Only before it has begun. These slots have been woken. */
@@ -161,7 +180,7 @@ public final class Firing {
         while (replay.steps() < until && !slots.isEmpty()) {
             runReaders(run, until);
         }
-        run.slice.restAllOn(inherited);
+        run.slice.restAllOn(inherited, run.restsOfSkipped);
         return run.slice.summed();
     }
 
@@ -174,7 +193,7 @@ public final class Firing {
             if (replay.steps() >= until) {
                 return;
             }
-            run.rerun(speaker, slot.getValue());
+            run.rerun(speaker, slot.getValue().alsoFor(speakers.get(speaker)));
             lastDone = speaker;
         }
         if (page.size() < limit) {
@@ -191,10 +210,16 @@ public final class Firing {
         private final List<Firing> unfinished;
         private final List<Firing> earlier;
         private final BiConsumer<Integer, Stamps> rests = this::restOn;
-        /** The tau from which each speaker has been run. */
-        private final Map<Key, Tau> done = new HashMap<>();
+        /** What each speaker has been run for. */
+        private final Map<Key, Cause> done = new HashMap<>();
         /** The other spellings of their keys. */
         private final Map<Key, Set<Row>> siblings = new HashMap<>();
+        /** By peer: what the speaker in hand rests on. */
+        private final Map<Integer, Stamps> lookedUp = new HashMap<>();
+
+        /** Those of the causes whose speakers had been run already. Any change may need them. */
+        @Nullable
+        Stamps restsOfSkipped = Stamps.NONE;
 
         Run(Bounds bounds, List<Firing> unfinished, List<Firing> earlier) {
             this.bounds = bounds;
@@ -204,21 +229,34 @@ public final class Firing {
 
         /** Returns the other spellings of its key. */
         Set<Row> rerun(Key speaker, Cause cause) {
-            if (done.getOrDefault(speaker, Tau.NEVER).isAtMost(cause.from) || wasRunByOthers(speaker, cause.from)) {
+            Cause before = done.get(speaker);
+            if ((before == null ? Tau.NEVER : before.from).isAtMost(cause.from)
+                    || wasRunByOthers(speaker, cause.from)) {
+                if (before != null && !Objects.equals(restsOf(before), Change.union(restsOf(before), restsOf(cause)))) {
+                    restsOfSkipped = Change.union(restsOfSkipped, restsOf(cause));
+                }
                 return siblings.getOrDefault(speaker, Set.of());
             }
             Row row = replay.rows.get(speaker);
             Rerun rerun = runFrom(row, cause.from);
-            int rewritten = replay.keptRows.store(
-                    rerun, row, side, (peer, change) -> send(row, peer, change.causedBy(cause.edit)));
+            int rewritten = replay.keptRows.store(rerun, row, side, (peer, change) -> {
+                change.rests = Change.union(restsOf(cause), lookedUp.getOrDefault(peer, Stamps.NONE));
+                send(row, peer, change.causedBy(cause.edit));
+            });
+            lookedUp.clear();
             slice.deepestRewrite = Math.max(slice.deepestRewrite, row.rel.isEager() ? 0 : rewritten);
             slice.hasLost |= rerun.hasLost();
             leave(speaker, rerun, cause.edit);
-            done.put(speaker, cause.from);
+            done.put(speaker, cause);
             if (!rerun.siblings().isEmpty()) {
                 siblings.put(speaker, rerun.siblings());
             }
             return rerun.siblings();
+        }
+
+        /** Within a peer, the wave's own are not at hand. */
+        private @Nullable Stamps restsOf(Cause cause) {
+            return cause.rests == null && side == Side.REMOTE && inherited.isEmpty() ? Stamps.NONE : cause.rests;
         }
 
         private Rerun runFrom(Row speaker, Tau from) {
@@ -284,6 +322,7 @@ public final class Firing {
 
         /** However long ago one was settled here, it may still wait at a reader. */
         private void restOn(int peer, Stamps transactions) {
+            lookedUp.merge(peer, transactions, Stamps::with);
             for (int i = 0; i < transactions.size(); i++) {
                 if (!transactions.get(i).isOld()) {
                     slice.restOn(peer, transactions.get(i));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -72,11 +73,14 @@ public final class Slice {
         rests.computeIfAbsent(peer, _ -> new TreeSet<>()).add(txn);
     }
 
-    void restAllOn(Set<Tau> transactions) {
+    void restAllOn(Set<Tau> transactions, @Nullable Stamps neededByAll) {
+        if (neededByAll == null || neededByAll.size() > 0) {
+            changes.values().forEach(all -> all.forEach(each -> each.rests = Change.union(each.rests, neededByAll)));
+        }
         transactions.forEach(txn -> changes.keySet().forEach(peer -> restOn(peer, txn)));
     }
 
-    /** Many speakers' matches of one gathered claim travel as one change. */
+    /** Many speakers' matches of one gathered claim travel as one change. Any one of them upholds the row, so it needs only what the first does. */
     Slice summed() {
         for (List<Change> ofPeer : changes.values()) {
             Map<Change, Change> counts = new HashMap<>();
