@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
@@ -71,11 +72,9 @@ public final class TakenKeys {
         State item = speaker.tables.world.sibling(rel, speaker.key);
         for (Life life : mayBeIn(rel, item) ? Lives.asWritten(item, rel) : List.<Life>of()) {
             if (isStoredHere(life) && new TakenKeys(speaker.tables.world, rel).isKeptBack(speaker.key, life)) {
-                Cell placed = life.statements.getFirst().claim().support();
                 Cell[] cells = new Cell[rel.width];
                 for (int column : CorrectedKey.of(rel, life).keySet()) {
-                    cells[column] =
-                            placed.asKey(speaker.key, rel.keyPlace[column]).replaced();
+                    cells[column] = formerNumber(speaker, life, column);
                 }
                 speaker.give(new Given(
                         speaker.plan.self,
@@ -87,6 +86,31 @@ public final class TakenKeys {
                         Claim.patch(life.birth, Claim.FOLLOWS, cells)));
             }
         }
+    }
+
+    /** The one that it had before the correction. If an earlier correction had given it that, its first may be somebody else's by now. */
+    private static Cell formerNumber(Speaker speaker, Life life, int column) {
+        Rel rel = speaker.rel;
+        Value stored = speaker.key.get(rel.keyPlace[column]);
+        Tables before = speaker.tables.before(CorrectedKey.movedAt(rel, life));
+        List<Value> key = new ArrayList<>(speaker.key);
+        before.world
+                .sibling(rel, speaker.key)
+                .correctedKey(rel, life.birth)
+                .forEach((c, value) -> key.set(rel.keyPlace[c], value));
+        return Stream.ofNullable(before.row(rel, List.copyOf(key)))
+                .filter(was -> was.life().births.has(life.birth))
+                .map(was -> was.winner(column))
+                .filter(Cell::isCorrection)
+                .map(number -> number.with(
+                        number.value(), number.value().equals(stored) ? Cell.Kind.REPLACED : Cell.Kind.ENTERED))
+                .findFirst()
+                .orElseGet(() -> life.statements
+                        .getFirst()
+                        .claim()
+                        .support()
+                        .asKey(speaker.key, rel.keyPlace[column])
+                        .replaced());
     }
 
     private static boolean isStoredHere(Life life) {
