@@ -91,6 +91,30 @@ final class NamedParent {
         return null;
     }
 
+    /**
+     * Whether a support is only gathered from children, and its row has been entered at the target or beyond. The entry's return then carries its values.
+     * As a support it would keep the row there under a name that it has given up, also while the children are yet to follow.
+     */
+    static boolean onlyRepeatsAnEntry(Tables tables, Target target, Image row, Image.Witness witness) {
+        if (!row.rel().isParent
+                || !target.canMove
+                || witness.statement().isEntry()
+                || Derivation.hasBeenThere(target, witness)) {
+            return false;
+        }
+        Life life = witness.part().life();
+        return life.statements.stream().noneMatch(Statement::isEntry)
+                ? Home.in(life.homes, target.table) instanceof Home home
+                        && home.canMove()
+                        && new Names(tables, row.rel())
+                                .withBirth(life.birth)
+                                .anyMatch(heir ->
+                                        heir.life().isMoved() && heir.life().isEntered())
+                : life.statements.stream()
+                        .anyMatch(entry -> entry.isEntry()
+                                && Derivation.hasBeenThere(target, new Image.Witness(witness.part(), entry)));
+    }
+
     /** If possible, one that the child was written for. */
     private static Image.@Nullable Witness entryOf(Image row, Match match, Cover.Parent parent) {
         Stamps meant = match.rows()[parent.atom()]
