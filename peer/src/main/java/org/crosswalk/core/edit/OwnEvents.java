@@ -484,7 +484,7 @@ final class OwnEvents {
         // Those who accept a NULL hear of it by the matches that the row had under its old key.
         Cell[] typed = new Cell[cleared.length];
         draft.typed.stream().forEach(c -> typed[c] = cleared[c]);
-        if (Arrays.stream(typed).anyMatch(Objects::nonNull)) {
+        if (Arrays.stream(typed).anyMatch(Objects::nonNull) && !draft.leavesOthers()) {
             editedParts(base).forEach(part -> edit(draft.rel, part, typed));
         }
     }
