@@ -122,9 +122,9 @@ final class Draft {
                 && base.own() == null
                 && cascaded.get(column)
                 && !chosen.get(column)
-                && parent.size() > 0
                 && rel.followsByItself(column)
-                && base.winner(column).parent().equals(parent)
+                && base.winner(column).namesItsParent()
+                && parent.hasAll(base.winner(column).parent())
                 && base.witnesses().stream()
                         .allMatch(other -> other.claim()
                                 .birth()
