@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -17,7 +18,26 @@ final class MovedDeletes {
         return rel.speaksHere
                 && (!undoneDeletes(item).isEmpty()
                         || (!item.erasures.isEmpty()
-                                && item.lives(rel).stream().anyMatch(life -> deleteOf(item, life) != null)));
+                                && entries(rel, item).anyMatch(life -> deleteOf(item, life) != null)));
+    }
+
+    /** Its lives. Of a ghost that several peers had entered, the own entry counts by itself, since it may have been renamed alone. */
+    private static Stream<Life> entries(Rel rel, State item) {
+        return item.lives(rel).stream()
+                .map(life -> !life.isLive() && life.births.size() > 1 ? ownEntry(item, life) : life);
+    }
+
+    private static Life ownEntry(State item, Life ghost) {
+        Stamps own = Stamps.of(ghost.ownBirth());
+        if (ghost.isDeleted
+                || ghost.isRekeyed
+                || ghost.entries().size() < 2
+                || ghost.statements.stream().noneMatch(Statement::isOwn)) {
+            return ghost;
+        }
+        Life entry = ghost.only(own, own);
+        entry.isDeleted = true;
+        return entry;
     }
 
     private static List<Erasure> undoneDeletes(State item) {
@@ -46,7 +66,8 @@ final class MovedDeletes {
         if (item.txn.equals(speaker.txn)) {
             undoneDeletes(item).forEach(undone -> undoElsewhere(speaker, undone));
         }
-        for (Life ghost : item.erasures.isEmpty() ? List.<Life>of() : item.lives(rel)) {
+        for (Life ghost :
+                item.erasures.isEmpty() ? List.<Life>of() : entries(rel, item).toList()) {
             if (deleteOf(item, ghost) instanceof Erasure delete
                     && ghost.entered().isSome()
                     && !ghost.isHidden
