@@ -148,7 +148,8 @@ public final class Binding {
     /** What it is said to stand for, the strongest first. */
     public List<Cell> offers(Value id) {
         if (isFound(id)) {
-            return found(item(id)).subList(0, 1);
+            return State.minus(
+                    found(item(id)).subList(0, 1), itself -> itself.value().equals(id));
         }
         List<Cell> fills = fills(id);
         return !fills.isEmpty() && clash(id) instanceof Clash clash && !clash.isFault ? List.of() : fills;

@@ -1,6 +1,7 @@
 package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -116,6 +117,9 @@ final class Directory {
                     .min(this::compareHolders)
                     .orElse(null);
         }
+        if (own != null && holder != null && idOf(holder).equals(id) && hasLeft(unbound.binding.fill(id), own)) {
+            bind(id, Binding.FOUND, Cell.bare(id, Tau.NONE, Route.EMPTY), () -> false);
+        }
         if (holder == null
                 || idOf(holder).equals(id)
                 || (own == null && state.name() == null && isSuccessor(holder, id))) {
@@ -137,6 +141,22 @@ final class Directory {
             Image named = holder;
             bind(id, Binding.FOUND, own == null ? found : asKnownBy(found, own, holder), () -> isNewTo(named, id));
         }
+    }
+
+    /** Whether a neighbour has found a row to be one with an own row, which has got another name here since. It stands for itself until the neighbour hears. */
+    private boolean hasLeft(@Nullable Cell offer, Image row) {
+        return offer != null
+                && offer.isInsert()
+                && offer.value().isReal()
+                && unbound.row(rel, List.of(offer.value())) instanceof Image other
+                && other.own() != null
+                && !Sameness.shareABirth(row, other)
+                && !names.nameOf(other).equals(names.nameOf(row))
+                && Arrays.stream(rel.byName().columns())
+                        .filter(column -> !rel.isReference[column])
+                        .mapToObj(other::winner)
+                        .anyMatch(name ->
+                                name.verb() == Cell.Verb.UPDATE && name.route().size() == 1);
     }
 
     /** Whether one row takes a name that the other has given up, and has only by copies on longer routes. */
