@@ -85,7 +85,11 @@ record Derivation(
                 && row.rel().isName(spot.column())
                 && alone(row.rel(), cells) instanceof Image alone) {
             // A correction that has given another row this name is none of this one, and must not go to its home.
-            row = cells.getFirst().isCorrection() && alone.winner(spot.column()).isInsert() ? alone : row;
+            // Nor is a reference that was written for another entry of the parent.
+            row = (cells.getFirst().isCorrection() || cells.getFirst().namesItsParent())
+                            && alone.winner(spot.column()).isInsert()
+                    ? alone
+                    : row;
             cells = alone.cells().get(spot.column());
         }
         if (spot.atom() == target.anchor
@@ -116,6 +120,13 @@ record Derivation(
     @Nullable
     List<Cell> lessOtherEntries(Spot spot, List<Cell> values) {
         Image row = row(spot.atom());
+        if (spot.atom() == target.anchor
+                && ghost == null
+                && Parting.lessLeftBehind(tables, row, values) instanceof List<Cell> rest
+                && rest.size() < values.size()
+                && !speaker.plan.unmetRights.isLimited(target.peer)) {
+            return orNull(rest, spot);
+        }
         if (row.witnesses().size() == 1
                 || spot.atom() != target.anchor
                 || !target.canMove
@@ -152,11 +163,15 @@ record Derivation(
                 cell -> cell.isCorrection()
                         && !cell.equals(values.getFirst())
                         && cell.age().isBefore(witness.claim().root()));
+        return orNull(own, spot);
+    }
+
+    private List<Cell> orNull(List<Cell> values, Spot spot) {
         Cell exists = witness.claim().support();
-        return !own.isEmpty()
-                ? own
+        return !values.isEmpty()
+                ? values
                 : List.of(exists.with(Value.NULL, Cell.Kind.NULL)
-                        .by(Route.of(row.rel().place(spot.column())), exists.taint())
+                        .by(Route.of(row(spot.atom()).rel().place(spot.column())), exists.taint())
                         .referringTo(Stamps.NONE));
     }
 

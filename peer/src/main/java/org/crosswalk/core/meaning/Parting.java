@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 
 /**
@@ -62,6 +63,52 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                                 moved.isMoved() && moved.entries().has(birth) && moved.left.isAfter(was.since));
     }
 
+    /** A correction names the first entry of its row. Once that has left, it is for those that have stayed, whatever becomes of the other. */
+    static List<Mark> forThoseThatStay(Rel rel, List<Life> lives, List<Mark> marks) {
+        if (marks.isEmpty() || lives.isEmpty() || lives.getFirst().births.size() == 1) {
+            return marks;
+        }
+        Life row = lives.getFirst();
+        return marks.stream()
+                .map(mark -> row.isLive()
+                                && row.isEntered()
+                                && mark.cell().isCorrection()
+                                && rel.keyPlace[mark.column()] < 0
+                                && !rel.isName(mark.column())
+                                && mark.birth().origin() != row.birth.origin()
+                                && row.marks.contains(mark)
+                                && !row.entries().has(mark.birth())
+                        ? new Mark(row.birth, mark.column(), mark.cell())
+                        : mark)
+                .toList();
+    }
+
+    /**
+     * An own row with an id keeps its patches when it leaves a name to another peer's entry, until their senders have heard of that. It does not send those
+     * corrections on meanwhile, or they would come round as its own.
+     */
+    static List<Cell> lessLeftBehind(Tables now, Image row, List<Cell> values) {
+        if (row.rel().naming == null
+                || row.life().patches.isEmpty()
+                || row.life().marks.isEmpty()
+                || !(row.own() instanceof Image.Piece own)
+                || row.isShared()) {
+            return values;
+        }
+        Tau renamed = IntStream.of(row.rel().naming)
+                .mapToObj(row::winner)
+                .filter(name -> name.verb() == Cell.Verb.UPDATE && name.route().size() == 1)
+                .map(Cell::age)
+                .reduce(Tau.NONE, Tau::max);
+        List<Cell> rest =
+                State.minus(values, cell -> cell.isCorrection() && cell.age().isBefore(renamed));
+        return rest.size() < values.size()
+                        && now.before(renamed).row(row.rel(), own.key()) instanceof Image merged
+                        && merged.isShared()
+                ? rest
+                : values;
+    }
+
     /** What the ghost of such an entry still says is nothing to the row that has stayed. */
     static boolean isForAnEntryThatHasLeft(Claim patch, Life row, Stamps supported) {
         return patch.is(Claim.LATE)
@@ -77,17 +124,62 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                                 stayed.births.has(birth) && !stayed.entries().has(birth));
     }
 
-    /** An own row with an id is stored apart from the other peers' entries that have its name. */
     private static boolean hasANamesakeStayed(Tables now, Rel rel, Image.Witness entry) {
-        Life was = entry.part().life();
         return rel.naming != null
-                && !was.isLive()
-                && now.before(was.left).row(rel, entry.part().key()) instanceof Image merged
-                && merged.isShared()
-                && now.row(rel, entry.part().key()) instanceof Image stayed
-                && stayed.own() != null
-                && stayed.witnesses().stream()
-                        .noneMatch(other -> other.statement().isOf(was.births));
+                && now.world.state(rel, entry.part().key()).lives(rel).stream()
+                        .anyMatch(ghost -> !ghost.isLive()
+                                && ghost.birth.equals(entry.part().life().birth)
+                                && namesakesOf(
+                                                now,
+                                                rel,
+                                                new Image.Piece(entry.part().key(), ghost))
+                                        .findAny()
+                                        .isPresent());
+    }
+
+    /** Entries with ids of their own are stored apart, and are one row by their name. These were one with a ghost, and have outlasted it. */
+    private static Stream<Life> namesakesOf(Tables now, Rel rel, Image.Piece ghost) {
+        Life left = ghost.life();
+        return now.before(left.left).spellings(rel, rel.key, ghost.key()).stream()
+                .filter(key -> !key.equals(ghost.key()))
+                .flatMap(key -> now.world.state(rel, key).lives(rel).stream())
+                .filter(other -> other.isEntered()
+                        && !other.births.any(left.births::has)
+                        && other.since.isBefore(left.left)
+                        && other.left.isAfter(left.left));
+    }
+
+    /** An edit of rows that are one by their name is written in each. It is taken out of one that leaves while another stays. */
+    static void speak(Speaker speaker) {
+        Rel rel = speaker.rel;
+        Tables now = speaker.tables;
+        for (Life ghost : rel.naming == null
+                ? List.<Life>of()
+                : now.world.sibling(rel, speaker.key).lives(rel)) {
+            if (ghost.left.equals(speaker.txn)
+                    && !ghost.isDeleted
+                    && now.world.before(speaker.txn).sibling(rel, speaker.key).live(rel) instanceof Life was
+                    && !was.marks.isEmpty()
+                    && Sameness.hasMovedOn(now.world, rel, ghost)) {
+                namesakesOf(now, rel, new Image.Piece(speaker.key, ghost))
+                        .flatMap(other -> other.marks.stream())
+                        .map(Mark::stamp)
+                        .filter(edit -> isOnlyOfValues(rel, was, edit))
+                        .distinct()
+                        .sorted()
+                        .forEach(edit -> KeyedEdit.send(
+                                speaker,
+                                rel,
+                                speaker.key,
+                                State.UNDO,
+                                new Claim(Tau.NONE, null, List.of(), edit, 0, 0, Tau.NONE, new Cell[0])));
+            }
+        }
+    }
+
+    private static boolean isOnlyOfValues(Rel rel, Life row, Tau edit) {
+        List<Mark> typed = State.minus(row.marks, mark -> !mark.stamp().equals(edit));
+        return !typed.isEmpty() && typed.stream().noneMatch(mark -> rel.isName(mark.column()));
     }
 
     private boolean isRenamed(Tau entry, Predicate<Mark> isForIt) {
