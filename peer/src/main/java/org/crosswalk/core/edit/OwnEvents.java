@@ -193,7 +193,7 @@ final class OwnEvents {
             }
         }
         for (Image.Piece part : editedParts(base)) {
-            edit(draft.rel, part, cells);
+            edit(draft.rel, part, cells, draft.leavesOthers() ? Claim.STAYS_HERE : 0);
         }
         if (own != null && showsWhereItNoLongerIs(base, own)) {
             edit(draft.rel, base.parts().getFirst(), cells);
@@ -280,12 +280,16 @@ final class OwnEvents {
     }
 
     private void edit(Rel rel, Image.Piece part, Cell[] cells) {
+        edit(rel, part, cells, 0);
+    }
+
+    private void edit(Rel rel, Image.Piece part, Cell[] cells, int flags) {
         if (part.takesEdits()) {
             add(
                     rel,
                     part.key(),
                     State.EDIT,
-                    new Claim(birthOf(rel, part), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells));
+                    new Claim(birthOf(rel, part), null, List.of(), part.life().since(), 0, flags, Tau.NONE, cells));
         }
     }
 
