@@ -153,8 +153,23 @@ final class Draft {
                         ? !isRecognised && !base.at(naming).equals(EditRunner.pick(values, naming))
                         : isMoved()
                                 && (goesWithAParentThatLeaves
-                                        || Arrays.stream(rel.key).anyMatch(chosen::get)))
+                                        || Arrays.stream(rel.key).anyMatch(chosen::get)
+                                        || isRespelledAlone()))
                 && base.isShared();
+    }
+
+    /** Whether it only follows its parents to new ids. The entries that spell those by name do so by themselves. */
+    private boolean isRespelledAlone() {
+        Image row = requireNonNull(base);
+        return Arrays.stream(rel.key)
+                .filter(typed::get)
+                .allMatch(column -> respelled.get(column)
+                        && row.witnesses().stream()
+                                .allMatch(other -> other.statement().isOwn()
+                                        || !other.part()
+                                                .key()
+                                                .get(rel.keyPlace[column])
+                                                .isReal()));
     }
 
     /** Whether it has referred to this parent, and does so under that one's new key. */
