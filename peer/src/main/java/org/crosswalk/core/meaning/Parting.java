@@ -118,8 +118,17 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
     }
 
     private static boolean hasStayed(Tables now, Rel rel, Image.Witness entry, Tau birth) {
-        return entry.part().life().entries().size() > 1
-                && now.world.state(rel, entry.part().key()).lives(rel).stream()
+        Stamps entries = entry.part().life().entries();
+        return entries.size() > 1
+                && Stream.concat(
+                                Stream.of(entry.part().key()),
+                                entries.stream()
+                                        .flatMap(other ->
+                                                now.world.find(rel.byBirth, List.of(Rel.entryOfBirth(other))).stream()))
+                        .toList()
+                        .stream()
+                        .flatMap(key -> now.world.state(rel, key).lives(rel).stream()
+                                .filter(later -> key.equals(entry.part().key()) || later.isLive()))
                         .anyMatch(stayed ->
                                 stayed.births.has(birth) && !stayed.entries().has(birth));
     }
@@ -153,33 +162,35 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
     static void speak(Speaker speaker) {
         Rel rel = speaker.rel;
         Tables now = speaker.tables;
-        for (Life ghost : rel.naming == null
-                ? List.<Life>of()
-                : now.world.sibling(rel, speaker.key).lives(rel)) {
-            if (ghost.left.equals(speaker.txn)
-                    && !ghost.isDeleted
-                    && now.world.before(speaker.txn).sibling(rel, speaker.key).live(rel) instanceof Life was
-                    && !was.marks.isEmpty()
-                    && Sameness.hasMovedOn(now.world, rel, ghost)) {
-                namesakesOf(now, rel, new Image.Piece(speaker.key, ghost))
-                        .flatMap(other -> other.marks.stream())
-                        .map(Mark::stamp)
-                        .filter(edit -> isOnlyOfValues(rel, was, edit))
-                        .distinct()
-                        .sorted()
-                        .forEach(edit -> KeyedEdit.send(
-                                speaker,
-                                rel,
-                                speaker.key,
-                                State.UNDO,
-                                new Claim(Tau.NONE, null, List.of(), edit, 0, 0, Tau.NONE, new Cell[0])));
-            }
+        State item = now.world.sibling(rel, speaker.key);
+        if (rel.naming == null
+                || !item.txn.equals(speaker.txn)
+                || item.lives(rel).isEmpty()) {
+            return;
         }
-    }
-
-    private static boolean isOnlyOfValues(Rel rel, Life row, Tau edit) {
-        List<Mark> typed = State.minus(row.marks, mark -> !mark.stamp().equals(edit));
-        return !typed.isEmpty() && typed.stream().noneMatch(mark -> rel.isName(mark.column()));
+        Life ghost = item.lives(rel).getFirst();
+        if (ghost.isLive() || ghost.isDeleted || ghost.isRekeyed || !Sameness.hasMovedOn(now.world, rel, ghost)) {
+            return;
+        }
+        List<Mark> theirs = namesakesOf(now, rel, new Image.Piece(speaker.key, ghost))
+                .flatMap(other -> other.marks.stream())
+                .toList();
+        List<Mark> earlier = now.world.before(speaker.txn).sibling(rel, speaker.key).marks;
+        theirs.stream()
+                .filter(mark -> mark.cell().isCorrection())
+                .map(Mark::stamp)
+                .filter(edit -> edit.equals(speaker.txn)
+                        || earlier.stream().anyMatch(mark -> mark.stamp().equals(edit)))
+                .filter(edit ->
+                        theirs.stream().noneMatch(mark -> mark.stamp().equals(edit) && rel.isName(mark.column())))
+                .distinct()
+                .sorted()
+                .forEach(edit -> KeyedEdit.send(
+                        speaker,
+                        rel,
+                        speaker.key,
+                        State.UNDO,
+                        new Claim(Tau.NONE, null, List.of(), edit, 0, 0, Tau.NONE, new Cell[0])));
     }
 
     private boolean isRenamed(Tau entry, Predicate<Mark> isForIt) {
@@ -202,11 +213,9 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
 
     /** An own edit names the first entry that its author saw, and says how late the last one was, if it says anything. */
     private boolean isFor(Mark mark, Tau entry) {
-        Tau first = came(mark.birth());
+        Tau first = came(mark.birth()).equals(Tau.NEVER) ? mark.birth().txn() : came(mark.birth());
         Tau saw = mark.cell().saw();
-        return mark.birth().equals(entry)
-                || saw.isNone()
-                || (came(entry).isAtMost(saw) && (first.equals(Tau.NEVER) || first.isBefore(came(entry))));
+        return mark.birth().equals(entry) || saw.isNone() || (came(entry).isAtMost(saw) && first.isBefore(came(entry)));
     }
 
     /** When an entry got this key, or never if it has left. */
