@@ -44,6 +44,10 @@ public final class Tables {
     private final boolean isForMappings;
 
     private Map<Search, List<Image>> found = Map.of();
+    /** A speaker with many ghosts asks for the same moments, and there for the same rows of several parts, again and again. */
+    private Map<Tau, Tables> earlier = Map.of();
+
+    private Map<Search, Image> merged = Map.of();
 
     public Tables(Plan plan, World world) {
         this(plan, world, false);
@@ -61,7 +65,11 @@ public final class Tables {
     }
 
     Tables before(Tau txn) {
-        return new Tables(plan, world.before(txn), false, isForMappings);
+        if (!isForMappings) {
+            return new Tables(plan, world.before(txn));
+        }
+        earlier = earlier.isEmpty() ? new HashMap<>(4) : earlier;
+        return earlier.computeIfAbsent(txn, _ -> new Tables(plan, world.before(txn), false, true));
     }
 
     /** Each way in which these columns may be spelled. */
@@ -101,7 +109,15 @@ public final class Tables {
 
     @Nullable
     Image row(Rel rel, List<Value> key, boolean isReadersOwn) {
-        return asEntered(rel, key, isReadersOwn) instanceof Image row ? asRead(row) : null;
+        if (!isReadersOwn && !merged.isEmpty() && merged.get(new Search(rel.byKey, key)) instanceof Image known) {
+            return known;
+        }
+        Image row = asEntered(rel, key, isReadersOwn) instanceof Image entered ? asRead(entered) : null;
+        if (isForMappings && !isReadersOwn && row != null && row.parts().size() > 1) {
+            merged = merged.isEmpty() ? new HashMap<>(4) : merged;
+            merged.put(new Search(rel.byKey, key), row);
+        }
+        return row;
     }
 
     private Image asRead(Image row) {
