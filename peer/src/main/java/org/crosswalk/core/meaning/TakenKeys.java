@@ -118,16 +118,17 @@ public final class TakenKeys {
         return theirs.isBefore(CorrectedKey.movedAt(rel, mover));
     }
 
-    /** For mappings: an own row with an id, without a corrected name that another row has. The corrector itself may merge it with one that it sees. */
+    /** For mappings: a row with an id, without a corrected name that another row has. The corrector itself may merge it with one that it sees. */
     static Image lessTakenName(Tables tables, Image row) {
         Rel rel = row.rel();
         Tau corrected = correctedAt(row);
-        if (corrected.isNone() || !row.life().isLive() || row.own() == null) {
+        if (corrected.isNone() || !row.life().isLive()) {
             return row;
         }
         Tables asEntered = new Tables(tables.plan, tables.world, true);
         List<Value> name = row.at(rel.byName().columns());
         boolean isTaken = !name.contains(Value.NULL)
+                && asEntered.keys(rel.byName(), name).stream().anyMatch(key -> mayBeAnother(tables.world, row, key))
                 && asEntered.find(rel.byName(), name).stream()
                         .anyMatch(other -> other.at(rel.byName().columns()).equals(name)
                                 && correctedAt(other).isBefore(corrected)
@@ -139,6 +140,14 @@ public final class TakenKeys {
         Image former =
                 row.less((column, cell) -> rel.isName(column) && cell.age().equals(corrected));
         return former.at(rel.byName().columns()).contains(Value.NULL) ? row : former;
+    }
+
+    /** Merging the rows under a name is dear, and mostly they are only this one under its other codes. */
+    private static boolean mayBeAnother(World world, Image row, List<Value> key) {
+        return row.parts().stream()
+                        .noneMatch(part -> part.life().isLive() && part.key().equals(key))
+                && world.state(row.rel(), key).live(row.rel()) instanceof Life other
+                && areTwoOfOnePeer(supportsOf(row), other.statements);
     }
 
     /** Whether this peer has given it the name of a row that it saw. Format 14 and earlier did not note that. */
