@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param causes the edit that it translates, and the one that chose its parent
  * @param needs all edits that it was computed from. It is held with them
  * @param taint those of its authors that some peer distrusts
- * @param saw of an own value: it replaces others' values up to this age. Of a binding: the birth of the row that it has found. Of a renamed own row: when it was entered
+ * @param saw of an own value: it replaces others' values up to this age. Of a binding: the birth of the row that it has found. Of a name that is given for a child: the birth of its parent. Of a renamed own row: when it was entered
  * @param seen of an own value in a network with ranks: see {@link Seen}. Of a support: see {@link PassedKeys#toNote}
  * @param parents of a reference: the births of the row that it was written for. Of a support: the same for each place of its key
  * @param next in a claim: the value of the next class, or null

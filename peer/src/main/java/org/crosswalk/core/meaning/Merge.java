@@ -89,7 +89,7 @@ final class Merge {
                 if (!isRestated(witness, column, said) && !isCleared(column, said.age(), parts)) {
                     typed.add(said);
                 }
-            } else {
+            } else if (said.saw().isNone() || !onlyNamesAnEntry(rel, witness, witnesses, column)) {
                 hear(rel, said, cells);
             }
         }
@@ -162,6 +162,12 @@ final class Merge {
             }
         }
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
+    }
+
+    /** A child that names its parent says nothing of what that is called. */
+    private static boolean onlyNamesAnEntry(Rel rel, Image.Witness name, List<Image.Witness> witnesses, int column) {
+        return rel.isName(column)
+                && witnesses.stream().anyMatch(entry -> name.statement().onlyNames(rel, entry.statement()));
     }
 
     /** Whether a name that this peer has given and taken back is all that its sources say, until they hear of that. */

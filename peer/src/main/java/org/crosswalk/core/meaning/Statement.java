@@ -64,6 +64,15 @@ public record Statement(long source, Claim said, Claim claim, Stamps members) {
                 && !claim.is(Claim.MENTION);
     }
 
+    /** Whether it is only the name by which children refer to the other, in a table with ids. */
+    boolean onlyNames(Rel rel, Statement other) {
+        return !isEntry()
+                && other.isEntry()
+                && rel.naming != null
+                && claim.cell(rel.naming[0]) instanceof Cell name
+                && name.saw().equals(other.claim.birth());
+    }
+
     public boolean isOwn() {
         return claim.exists() && claim.depth() == 0;
     }
