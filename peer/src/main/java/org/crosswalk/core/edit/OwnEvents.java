@@ -440,7 +440,7 @@ final class OwnEvents {
                         || (isOwn && rel.naming() != null && !draft.hasTyped(rel.naming())));
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
-                .filter(cell -> !isOwn || rel.isName(column) || !cell.hasComeHome())
+                .filter(cell -> !isOwn || !cell.hasComeHome())
                 .findFirst()
                 .orElse(null);
         if (old == null || old.kind() == Cell.Kind.DEFAULT) {
