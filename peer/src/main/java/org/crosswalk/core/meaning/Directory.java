@@ -164,12 +164,19 @@ final class Directory {
     private boolean isSuccessor(Image holder, Value id) {
         List<Image.Piece> ghosts = unbound.ghosts(rel, List.of(id));
         return !ghosts.isEmpty()
+                && !hasComeToTheName(ghosts.getFirst().life(), holder)
                 && Sameness.hasTakenOver(
                         holder.life(),
                         !holder.winner(rel.byName().columns()[0]).isInsert(),
                         ghosts.getFirst().life())
                 && !(remembered(Binding.FOUND) instanceof Cell former
                         && former.saw().equals(holder.life().birth));
+    }
+
+    /** A hidden row goes on getting new names. One that it gets after the holder makes the two one. */
+    private boolean hasComeToTheName(Life ghost, Image holder) {
+        return ghost.isHidden
+                && ghost.since.isAfter(holder.winner(rel.byName().columns()[0]).age());
     }
 
     /** Whether an id has had no row before this transaction, while the holder had its name already. */
