@@ -40,8 +40,15 @@ final class FormerKeys {
                         .filter(column -> !life.isRekeyed
                                 && patch.cell(column) instanceof Cell cell
                                 && cell.hasComeHome()
-                                && cell.age().isAfter(life.left))
+                                && (cell.age().isAfter(life.left) || hasOutlastedAnUndo(cell, life)))
                         .mapToObj(column -> new Mark(patch.birth(), column, requireNonNull(patch.cell(column)))));
+    }
+
+    /** Whether it had taken an own row away from this key, to which that had come by an edit that is undone now. */
+    private static boolean hasOutlastedAnUndo(Cell number, Life ghost) {
+        return number.age().equals(ghost.left)
+                && !ghost.isDead
+                && ghost.statements.getFirst().isOwn();
     }
 
     static void speak(Speaker speaker) {
