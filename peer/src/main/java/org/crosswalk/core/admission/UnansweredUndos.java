@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.CorrectedKey;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
@@ -148,7 +149,8 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
     private @Nullable Cell givenBefore(Tau txn, Gap gap, Claim now) {
         rows.reach(gap.edited, txn);
         for (Statement old : visibility.stateBefore(gap.edited, txn).inputs()) {
-            if (old.source() >> Integer.SIZE == gap.source >> Integer.SIZE
+            // A row that follows its parent here is given by this peer, with what its source has said.
+            if ((old.source() >> Integer.SIZE == gap.source >> Integer.SIZE || CorrectedKey.isShownBy(now))
                     && old.claim().birth().equals(now.birth())
                     && old.claim().route().equals(now.route())
                     && (old.source() == gap.source || now.cell(gap.column) != null)
