@@ -195,9 +195,12 @@ record Derivation(
     private @Nullable Image alone(Rel rel, List<Cell> name) {
         return switch (name.getFirst().verb()) {
             case INSERT -> Merge.of(rel, witness.part().key(), witness.part().life());
+            // At its last moment, a copy that has left may have had a name that is undone by now.
             case UPDATE ->
-                new Tables(speaker.plan, tables.world, true)
-                        .row(rel, witness.part().key());
+                ghost != null && !witness.statement().isOwn()
+                        ? null
+                        : new Tables(speaker.plan, tables.world, true)
+                                .row(rel, witness.part().key());
             case CORRECTION ->
                 isOfAnotherRow(name.getFirst())
                         ? Merge.of(rel, witness.part().key(), witness.part().life())
