@@ -55,11 +55,8 @@ final class KeptGuards {
         if (liveRow(end) instanceof Row row
                 && !(ends.get(row) instanceof Change other && other.tau.isAtLeast(end.tau))) {
             ends.put(row, end);
-            // A kept copy hears no more of its row. So it is not kept for what a route that is itself behind has
-            // brought.
-            RowsLetThrough later = row.rel.isGuardOnACycle
-                    ? new RowsLetThrough(core.replay, row, end.tau, true)
-                    : new RowsLetThrough(core.replay, row, end.tau, false).lessUnsettled();
+            RowsLetThrough later =
+                    new RowsLetThrough(core.replay, row, end.tau, row.rel.isGuardOnACycle, core.meta.clock);
             if (!later.isEmpty()) {
                 afterEnds.put(row, later);
             }
@@ -69,7 +66,7 @@ final class KeptGuards {
     private void noteUpdate(Change change) {
         if (liveRow(change) instanceof Row row
                 && !(updates.get(row) instanceof Update other && other.tau.isAtMost(change.tau))) {
-            RowsLetThrough later = new RowsLetThrough(core.replay, row, change.tau, true);
+            RowsLetThrough later = new RowsLetThrough(core.replay, row, change.tau, true, core.meta.clock);
             if (!later.isEmpty()) {
                 updates.put(row, new Update(change.tau, row.stateAt(endOf(change.tau)), later));
             }

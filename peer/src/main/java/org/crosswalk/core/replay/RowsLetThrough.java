@@ -13,22 +13,31 @@ import org.crosswalk.model.value.Tau;
 
 /** The rows that an item's readers have begun to give after some time. A change of the item at that time may take them back. */
 public final class RowsLetThrough {
-    /** An item with more readers, such as the guard of a whole course, may be taken to have let no later row through. */
+    /** So many are asked. An item with more, such as the guard of a whole course, is taken to have let a later row through. */
     private static final int MOST_READERS = 1_024;
 
     private record Start(Row speaker, Side side, Saying before, Saying saying, Set<Integer> lines) {}
 
     private final Replay replay;
     private final List<Start> starts = new ArrayList<>(0);
+    private final boolean hasUnaskedReaders;
 
-    /** Before the change is applied. Without its readers, only the item's own speaker is asked. */
-    public RowsLetThrough(Replay replay, Row item, Tau time, boolean withReaders) {
+    /**
+     * Before the change is applied. Without its readers, only the item's own speaker is asked.
+     *
+     * @param clock of the latest transaction that this peer has heard of
+     */
+    public RowsLetThrough(Replay replay, Row item, Tau time, boolean withReaders, long clock) {
         this.replay = replay;
         Set<Key> local = new LinkedHashSet<>(List.of(item.id));
         Set<Key> remote = new LinkedHashSet<>(local);
         for (long slot : withReaders ? replay.slots(item, List.of(item.stateAt(time.previous()))) : Set.<Long>of()) {
             replay.readers.wake(
                     slot, local::add, listed -> remote.addAll(replay.readers.page(listed, -1L, null, MOST_READERS)));
+        }
+        hasUnaskedReaders = clock > time.clock() && Math.max(local.size(), remote.size()) >= MOST_READERS;
+        if (hasUnaskedReaders) {
+            return;
         }
         remote.forEach(speaker -> addStarts(replay.rows.get(speaker), Side.REMOTE, time.txn()));
         if (withReaders && replay.plan.hasLocalMappings) {
@@ -57,20 +66,15 @@ public final class RowsLetThrough {
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
-    /** Leaves out those that another peer's unsettled transaction has let through. */
-    public RowsLetThrough lessUnsettled() {
-        starts.removeIf(start -> start.saying.tau().origin() != replay.plan.self
-                && replay.rows.isUnsettled.test(start.saying.tau().txn()));
-        return this;
-    }
-
     public boolean isEmpty() {
-        return starts.isEmpty();
+        return starts.isEmpty() && !hasUnaskedReaders;
     }
 
     /** Afterwards: whether one would no longer be given when it was. */
     public boolean isOneTakenBack() {
-        return starts.stream().anyMatch(start -> !linesOfRows(saidAgain(start)).containsAll(start.lines));
+        return hasUnaskedReaders
+                || starts.stream()
+                        .anyMatch(start -> !linesOfRows(saidAgain(start)).containsAll(start.lines));
     }
 
     private Said saidAgain(Start start) {
