@@ -6,6 +6,7 @@ import java.util.Set;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.delivery.Pages;
 import org.crosswalk.core.deposits.ShownWaves;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.model.value.Tau;
 
@@ -55,10 +56,18 @@ public final class FirstRead {
                     ? shown.has(wave)
                     : pages.isSealed(wave) && !layers.gate().isLeftToRepair(wave)) {
                 awaited.add(wave);
-            } else if ((hasLostNotes || !pages.isStuck(wave)) && wave.clock() < meta.life) {
+            } else if ((hasLostNotes || !pages.isStuck(wave) || isOfOwnLaptop(wave)) && wave.clock() < meta.life) {
                 doubtful.add(wave);
             }
         }
+    }
+
+    /** A campus seals those itself, also when no note of that can leave it. */
+    private boolean isOfOwnLaptop(Tau wave) {
+        Plan plan = layers.plan();
+        String origin = plan.peerName(wave.origin());
+        return plan.atlas.numbers.isLaptop(origin)
+                && plan.atlas.numbers.linksOf(origin).containsKey(plan.peerName(plan.self));
     }
 
     /** The writes that are to show now. Those of stuck waves are noted for the next life. */

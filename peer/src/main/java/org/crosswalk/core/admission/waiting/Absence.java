@@ -1,7 +1,9 @@
 package org.crosswalk.core.admission.waiting;
 
+import java.util.List;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
@@ -19,6 +21,19 @@ record Absence(int from, int to, boolean isInRepair, boolean isOfRow) {
 
     static Absence of(Notice notice) {
         return new Absence(notice.from(), notice.to(), notice.isPutOff(), false);
+    }
+
+    /** A campus that has lost its disk cannot say where its laptop's transaction is stuck. That waits for what the campus's repair does. */
+    static Absence of(Notice notice, Tau wave) {
+        return !wave.isRepair() && !notice.isPutOff() && isVague(notice)
+                ? new Absence(notice.from(), notice.from(), true, false)
+                : of(notice);
+    }
+
+    private static boolean isVague(Notice notice) {
+        return notice.birth().isNone()
+                && notice.key() == 0
+                && notice.effects().equals(List.of(new Notice.Effect(Notice.Effect.ANYTHING, Route.EMPTY)));
     }
 
     /** For a wave that needs the one which has this absence. */
