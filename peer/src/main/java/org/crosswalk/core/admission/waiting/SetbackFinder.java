@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Setback;
 import org.crosswalk.core.meaning.Cell;
@@ -49,9 +50,9 @@ final class SetbackFinder {
         if (change.kind == Change.COUNT || change.head == Plan.SCOUT || change.isAdopted() || row.rel.isBindings()) {
             return;
         }
-        if (change.count > 0 && change.kind == State.START && change.body.exists() && !change.body.is(Claim.MOVED)) {
-            noteStaleCopy(write, row, change);
-        }
+        deletesBefore(row, change)
+                .filter(delete -> delete.origin() != gate.plan().self && gate.isUnsettled(delete))
+                .forEach(delete -> ofDeletes.add(Map.entry(write, setback(delete, row, change, change.body.birth()))));
         if (change.count < 0) {
             suspect(write, row, change, change.body);
         } else if (isDeleteOrMove(change.kind, change.body)) {
@@ -66,20 +67,24 @@ final class SetbackFinder {
         }
     }
 
-    /** A relay that has yet to hear of a delete can pass the row on for a later enrolment. An undo at its origin is no such copy. */
-    private void noteStaleCopy(PendingWrite write, Row row, Change start) {
-        for (Event end : row.events) {
-            if (end.kind == State.END
-                    && end.stands()
-                    && end.body.birth().isSome()
-                    && end.body.birth().equals(start.body.birth())
-                    && end.txn.isBefore(start.txn)
-                    && end.txn.origin() != start.txn.origin()
-                    && end.txn.origin() != gate.plan().self
-                    && gate.isUnsettled(end.txn)) {
-                ofDeletes.add(Map.entry(write, setback(end.txn, row, start, start.body.birth())));
-            }
+    /** Of the row that a change starts. A relay that has yet to hear of a delete can pass the row on for a later enrolment. An undo at its origin is no such copy. */
+    static Stream<Tau> deletesBefore(Row row, Change start) {
+        Claim body = start.body;
+        if (start.count <= 0
+                || start.kind != State.START
+                || !body.exists()
+                || body.is(Claim.MOVED)
+                || row.events.isEmpty()) {
+            return Stream.empty();
         }
+        return row.events.stream()
+                .filter(end -> end.kind == State.END
+                        && end.stands()
+                        && end.body.birth().isSome()
+                        && end.body.birth().equals(body.birth())
+                        && end.txn.isBefore(start.txn)
+                        && end.txn.origin() != start.txn.origin())
+                .map(end -> end.txn);
     }
 
     private Setback setback(Tau txn, Row row, Change change, Tau birth) {

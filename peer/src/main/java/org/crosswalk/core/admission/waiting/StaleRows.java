@@ -51,7 +51,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A row whose delete is stuck just before the origin that accepts it. Other peers still show it, and what they enter for it must not show
  *       with its key's next owner.
  *   <li>A row here of which a support's end may be stuck. That support lacks later values, and those that came by a shorter route, so the
- *       row must not be left to it. It is known by its subject, or else by the tag of its key.
+ *       row must not be left to it. It is known by its subject, or else by the tag of its key. Such a support can also bring a
+ *       deleted row back, since the delete has nothing for a route that has ended.
  * </ul>
  */
 final class StaleRows {
@@ -70,6 +71,7 @@ final class StaleRows {
 
     private static final int MOST_IN_HEAP = 1_024;
     private static final int NO_TABLE = -1;
+    private static final int REVIVED = -2;
 
     private final Plan plan;
     private final Constants constants;
@@ -128,6 +130,11 @@ final class StaleRows {
 
     private static long losingSupport(int subject, int key) {
         return row(NO_TABLE, subject != 0 ? subject : key);
+    }
+
+    private long losingSupport(Change change) {
+        Value subject = constants.reach().subject(change.head, change.key, change.row);
+        return losingSupport(subject == null ? 0 : plan.tag(subject), NoticeWriter.tagOfKey(plan, change));
     }
 
     private static boolean isLosingSupport(long row) {
@@ -204,11 +211,13 @@ final class StaleRows {
     /** Adds the rows of other peers that a change has come through, and the rows here whose key it takes. */
     void addPassed(Row target, Change change, Set<Long> passed) {
         if (change.count > 0 && change.kind == State.END && change.head != Plan.SCOUT && mayFallBack(target, change)) {
-            Value subject = constants.reach().subject(change.head, change.key, change.row);
-            passed.add(losingSupport(subject == null ? 0 : plan.tag(subject), NoticeWriter.tagOfKey(plan, change)));
+            passed.add(losingSupport(change));
         }
         if (change.count < 0 || change.kind == State.END) {
             return;
+        }
+        if (SetbackFinder.deletesBefore(target, change).findAny().isPresent()) {
+            passed.add(row(REVIVED, (int) losingSupport(change)));
         }
         if (change.kind == State.START && change.body.exists() && mayHaveHadOther(target, change.body.birth())) {
             target.state().inputs().stream()
@@ -325,6 +334,22 @@ final class StaleRows {
                             .noneMatch(delete -> delete.origin() == write.wave().origin())) {
                 await(deletes.firstKey(), write.wave());
                 return deletes.firstEntry().getValue();
+            }
+        }
+        return null;
+    }
+
+    /** Where the end of a support is stuck that may be the one by which this wave brings a deleted row back, or null. */
+    @Nullable
+    Absence absenceOfRevival(OpenWave wave) {
+        for (PendingWrite write : wave.writes) {
+            for (long row : write.staleRows()) {
+                if (row >> Integer.SIZE == REVIVED
+                        && byRow.get(row(NO_TABLE, (int) row)) instanceof NavigableMap<Tau, Absence> ends) {
+                    wave.stuckNeeds.addAll(ends.keySet());
+                    await(ends.firstKey(), wave.stamp);
+                    return ends.firstEntry().getValue();
+                }
             }
         }
         return null;
