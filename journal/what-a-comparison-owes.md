@@ -21,7 +21,7 @@ Seed 6015 was another fault. The history found a visit under its guest's new num
 
 With long stops, 50 of 51 further seeds then passed. In seed 7010 a guest lost her unshared column, which was set aside. The likely cause is that she got yet another number during the comparison, and a test shows that this does it: the history led further than the copy of the peer's tables.
 A row is now followed only to its last state that the copy has. Long stops were then turned on for every run of that judge, and off again: on an overloaded machine seed 1 failed.
-A student was deleted at north and a newcomer got her number while south's stream was too old, and the newcomer's exam got the deleted one's unshared remark at south. That is not traced.
+A student was deleted at north and a newcomer got her number while south's stream was too old, and the newcomer's exam got the deleted one's unshared remark at south. That is [traced and cured](bugs/a-held-difference-passed-unshared-columns-on.md), and the judge has long stops again.
 
 ## Which rows were one transaction
 

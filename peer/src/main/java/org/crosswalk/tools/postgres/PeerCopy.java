@@ -91,7 +91,7 @@ final class PeerCopy {
         RefusedTransactions holds = lanes.heldArrivals();
         Changes heldBefore = holds.all();
         holds.clear();
-        RefusedTransactions.Side patientWriter = (_, changes) -> patiently(session, writer, changes);
+        Writing writing = new Writing(session, writer, holds);
         List<Changes> pieces =
                 new ArrayList<>(takeExceptions(lanes.heldCommits().all()));
         for (SharedTable shared : installation.tables().values()) {
@@ -109,9 +109,9 @@ final class PeerCopy {
                 new Pairing(copy, PeerCopy::copyOf, Pairing::atThePeer, trail(writer.unshared(), reporter)));
         var _ = differences.read("Writing PostgreSQL", reporter, part -> {
             if (isFirst || differences.isInParts()) {
-                settle(pieces, holds, patientWriter);
+                writing.settle(pieces);
                 pieces.clear();
-                settle(part, holds, patientWriter);
+                writing.settle(part);
             } else {
                 pieces.addAll(part);
             }
@@ -121,14 +121,14 @@ final class PeerCopy {
         });
         pieces.addAll(lookalikes);
         if (isFirst || differences.isInParts()) {
-            settle(pieces, holds, patientWriter);
-        } else if (!pieces.isEmpty() && !holds.settle(UUID.randomUUID(), pieces, patientWriter)) {
+            writing.settle(pieces);
+        } else if (!pieces.isEmpty() && !writing.settleAsOne(pieces)) {
             // Nothing is written yet, and no application is to wait for its rows while the history is read.
             session.commit();
-            settle(new PastTransactions(peer, reporter).join(pieces), holds, patientWriter);
+            writing.settle(new PastTransactions(peer, reporter).join(pieces));
         }
         // A row may have been refused for want of a later part.
-        holds.retryInThisTransaction(patientWriter);
+        holds.retryInThisTransaction(writing);
         if (!isFirst && differences.isInParts() && !consents.contains(Consent.IN_PARTS)) {
             requireNoNewHold(session, heldBefore, holds.all());
         }
@@ -226,27 +226,38 @@ final class PeerCopy {
                 .pieces(installation);
     }
 
-    /** They are parted only to find those that PostgreSQL refuses. */
-    private static void settle(List<Changes> part, RefusedTransactions holds, RefusedTransactions.Side writer)
-            throws SQLException, IOException, InterruptedException {
-        if (!part.isEmpty() && !holds.settle(UUID.randomUUID(), part, writer)) {
-            settle(part.subList(0, part.size() / 2), holds, writer);
-            settle(part.subList(part.size() / 2, part.size()), holds, writer);
+    private record Writing(Session session, RowWriter writer, RefusedTransactions holds)
+            implements RefusedTransactions.Side {
+        /** They are parted only to find those that PostgreSQL refuses. */
+        void settle(List<Changes> part) throws SQLException, IOException, InterruptedException {
+            if (!part.isEmpty() && !settleAsOne(part)) {
+                settle(part.subList(0, part.size() / 2));
+                settle(part.subList(part.size() / 2, part.size()));
+            }
         }
-    }
 
-    /** Waits for an application's lock, but gives all its own up if an application waits for those. */
-    private static Optional<String> patiently(Session session, RowWriter writer, Changes changes)
-            throws SQLException, IOException {
-        for (int tries = 1; ; tries++) {
-            try {
-                return writer.applyCompared(changes);
-            } catch (RowWriter.BusyException e) {
-                if (tries >= TRIES_WHILE_OTHERS_WAIT
-                        && !session.texts(
-                                        "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))")
-                                .isEmpty()) {
-                    throw new SQLException("an application has locked a row of a large arrival", e.getSQLState(), e);
+        /** A single one may be held, and is then retried like any arrival. So it must say by itself which rows are others. */
+        boolean settleAsOne(List<Changes> part) throws SQLException, IOException, InterruptedException {
+            return holds.settle(
+                    UUID.randomUUID(),
+                    part.size() == 1 ? List.of(writer.unshared().withReplacements(part.getFirst())) : part,
+                    this);
+        }
+
+        /** Waits for an application's lock, but gives all its own up if an application waits for those. */
+        @Override
+        public Optional<String> apply(UUID id, Changes changes) throws SQLException, IOException {
+            for (int tries = 1; ; tries++) {
+                try {
+                    return writer.applyCompared(changes);
+                } catch (RowWriter.BusyException e) {
+                    if (tries >= TRIES_WHILE_OTHERS_WAIT
+                            && !session.texts(
+                                            "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))")
+                                    .isEmpty()) {
+                        throw new SQLException(
+                                "an application has locked a row of a large arrival", e.getSQLState(), e);
+                    }
                 }
             }
         }

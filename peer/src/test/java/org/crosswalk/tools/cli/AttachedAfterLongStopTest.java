@@ -8,6 +8,7 @@ import java.sql.Statement;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The peer no longer has the steps that would tell which row is which. */
@@ -173,6 +174,35 @@ class AttachedAfterLongStopTest extends WithLikeCampuses {
 
         assertThat(north("SELECT s.name, s.remark, e.remark FROM student s, exam e"))
                 .isEqualTo("Bob||");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"student, id = 1", "exam, student = 1"})
+    void norIfTheDatabaseRefusesHimAtFirst(String table, String rule) throws Exception {
+        enterAStudentAndStop("ALTER TABLE student ADD remark text; ALTER TABLE exam ADD remark text");
+        north("UPDATE student SET remark = 'hers'; UPDATE exam SET remark = 'its'");
+        north("ALTER TABLE " + table + " ADD CONSTRAINT only_hers CHECK (" + rule + ")");
+        passHerNumberToBob();
+        awaitHeld(1);
+
+        north("ALTER TABLE " + table + " DROP CONSTRAINT only_hers");
+        awaitHeld(0);
+
+        assertThat(north("SELECT s.name, s.remark, e.remark FROM student s, exam e"))
+                .isEqualTo("Bob||");
+    }
+
+    @Test
+    void norDoesARefusedSuccessorUnderHerKey() throws Exception {
+        north("ALTER TABLE guest ADD CONSTRAINT only_her CHECK (name = 'Ann')");
+        south("DELETE FROM guest; INSERT INTO guest (number, name) VALUES ('S1', 'Bob')");
+        attach("north");
+        awaitHeld(1);
+
+        north("ALTER TABLE guest DROP CONSTRAINT only_her");
+        awaitHeld(0);
+
+        assertThat(north(ALL)).isEqualTo("Bob|||");
     }
 
     @Test

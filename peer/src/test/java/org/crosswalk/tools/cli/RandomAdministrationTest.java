@@ -26,9 +26,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomAdministrationTest extends WithLikeCampuses {
     private static final List<String> CAMPUSES = List.of("north", "south");
     private static final List<String> TABLES = List.of("student", "exam", "guest", "visit");
-    /** It also makes the peer's stream too old. That is off since some seeds then fail: see journal/bugs/open-limits-of-attach.md. */
-    private static final boolean LONG_STOPS = Boolean.getBoolean("attach.longStops");
-
     private static final int NUMBERS = 5;
     private static final int BURSTS = 6;
     private static final int ACTS_A_BURST = 30;
@@ -296,7 +293,7 @@ class RandomAdministrationTest extends WithLikeCampuses {
             postgres.start();
         } else if (isAttached(campus)) {
             stop(campus);
-            if (LONG_STOPS && !hasBackup && random.nextInt(3) == 0) {
+            if (!hasBackup && random.nextInt(3) == 0) {
                 run(campus, "UPDATE crosswalk.state SET event = '0-0' WHERE event IS NOT NULL");
             }
         } else {
