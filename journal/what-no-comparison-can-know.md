@@ -17,6 +17,21 @@ That condition is gone. The price is a needless stop whenever the only text of a
 
 An update across partitions was in this table, until [a trigger told the log](postgres-beside-other-tools.md#an-update-across-partitions).
 
+## A corrected text beside an id
+
+That price was too high for the commonest table, with a serial id, a number and a name. A newcomer draws another id, so a row that has kept its id and its number is the same, unless a reload has started the sequence again. Only the option in bold was built.
+
+| option | outcome |
+|---|---|
+| Go by the id and the number alone | A reload in the order of the numbers gives Ann's id to whoever has her number |
+| **The same, if the tables have their files, and some row is older than the last write of the copy** | A `TRUNCATE` gives a new file, and a `DELETE` of all rows leaves no old one. It stops needlessly in a table of one row, after an update of all rows, and after `VACUUM FULL` |
+| Take similar texts for a correction | A guess, which fails for siblings |
+| Look whether `n_tup_del` has grown | It would serve a table without ids too. But it is reported late and reset by a crash, and its last value would have to be written all the time |
+| Note deletes by a trigger | Exact, but every application's delete would pay for a rare accident |
+
+It is misled by an application that inserts a newcomer with both the id and the number of a deleted row. So it is by a reload without `TRUNCATE`, if `attach` wrote earlier commits into the copy after it, and lost the log before it got there. Both are as rare as a newcomer with the number and a text of his predecessor.
+Without ids the fourth pair above stands, and `attach` stops.
+
 ## A new name while detached
 
 Only the first two were built.

@@ -56,6 +56,10 @@ final class DoubtfulPairs {
               ELSE NOT (SELECT bool_or(old IS NOT DISTINCT FROM new) FROM unnest(ARRAY[%5$s]::text[], ARRAY[%6$s]::text[]) u (old, new) WHERE old <> '')
               END""";
 
+    /** A reload writes every row anew, so one that is older than the last write of the copy shows that there has been none. */
+    private static final String HAS_AN_OLD_ROW =
+            "SELECT EXISTS (SELECT FROM %s WHERE age(xmin) >= (SELECT min(age(xmin)) FROM %s))";
+
     private final Outbox outbox;
     private final Session session;
     private final PeerRows peer;
@@ -172,10 +176,11 @@ final class DoubtfulPairs {
     }
 
     /**
-     * Without the log, a row that has none of its texts may be somebody else. A delete and an insert mix nobody up, so they count only where the
-     * peer has something for the row that the database has not seen.
+     * Without the log, a row that has none of its texts may be somebody else, unless a newcomer would have drawn another id. A delete and an
+     * insert mix nobody up, so they count only where the peer has something for the row that the database has not seen.
      */
     private void findReplaced() throws SQLException, IOException {
+        boolean idsTell = keepsItsIds && isNotReloaded();
         try (ResultSet rows = session.open(PERHAPS_REPLACED.formatted(
                 each(shared.all(), i -> "v" + i),
                 each(shared.all(), i -> "t" + i),
@@ -197,7 +202,8 @@ final class DoubtfulPairs {
                     if (!Collections.disjoint(
                             leftToTheSteps, pair.with(null, pair.before()).newParents())) {
                         leftToTheSteps.add(pair.key());
-                    } else if ((pair.isUpdate() && lacksTheLog) || unseen.contains(pair.key())) {
+                    } else if (!(idsTell && pair.staysPut())
+                            && ((pair.isUpdate() && lacksTheLog) || unseen.contains(pair.key()))) {
                         List<Value> itsName = SharedTable.pick(Objects.requireNonNull(pair.before()), name);
                         String row = shared.table().describe(name, itsName);
                         doubt(
@@ -209,6 +215,14 @@ final class DoubtfulPairs {
                 }
             }
         }
+    }
+
+    /** Only a reload starts a sequence again. The shape has the tables' files, which a TRUNCATE replaces. */
+    private boolean isNotReloaded() throws SQLException {
+        return session.texts("SELECT shape FROM crosswalk.state")
+                        .contains(outbox.installation().shape().rows())
+                && session.texts(HAS_AN_OLD_ROW.formatted(shared.name(), shared.base()))
+                        .contains("t");
     }
 
     /** Those for which the peer has other values or other children than the bases. */

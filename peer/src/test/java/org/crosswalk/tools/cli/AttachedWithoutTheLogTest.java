@@ -61,7 +61,34 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     }
 
     @Test
-    void norDoValuesThatSeveralRowsHad() throws Exception {
+    void norDoesThatOfTheOnlyTextOfARowWithAnId() throws Exception {
+        attachBesideCyAfter("UPDATE # SET name = 'Anne' WHERE number = 'S1'");
+
+        awaitAtBoth(people(), "S1|Anne|remark", "S2|Cy|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM # WHERE number = 'S1'; INSERT INTO # (number, name) VALUES ('S1', 'Bob')",
+                "TRUNCATE # RESTART IDENTITY CASCADE; INSERT INTO # (number, name) VALUES ('S2', 'Cy'), ('S1', 'Bob')",
+                "DELETE FROM #; SELECT setval('#_id_seq', 1, false); INSERT INTO # (number, name) VALUES ('S2', 'Cy'), ('S1', 'Bob')"
+            })
+    void butANewcomerWithANewIdOrAReloadedOneDoes(String statements) throws Exception {
+        attachBesideCyAfter(statements);
+
+        awaitEnd("has none of the texts");
+        assertThat(registry.rows("south", people())).contains("S1,Ann,remark");
+    }
+
+    private void attachBesideCyAfter(String statements) throws Exception {
+        table = "student";
+        run("INSERT INTO # (number, name) VALUES ('S2', 'Cy')");
+        attachAfter(LOSE_THE_LOG + statements);
+    }
+
+    @Test
+    void valuesThatSeveralRowsHadStopNothing() throws Exception {
         north("INSERT INTO guest (number, name, by_north) VALUES ('S2', 'Ann', 'the same')");
         attachAfter(LOSE_THE_LOG
                 + "UPDATE # SET name = 'Bob' WHERE number = 'S2'; INSERT INTO # (number, name) VALUES ('S7', 'Ann')");
