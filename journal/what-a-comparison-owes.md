@@ -46,4 +46,5 @@ A commit that was held or compared gets the stamp of its sending, and beats an e
 | List the rivals that the peer shows when it is sent | It misses the commonest case, a peer that has been stopped and is only just hearing from its neighbours |
 | **Ask the history of each such row, at doubling intervals** | A late edit stands there where it was made. It costs a row in `crosswalk.late`, and at most 100 requests in two seconds. Ranks are not looked at, since other campuses have others |
 
-It misses an edit that has put back the very value which PostgreSQL had, and one that loses by rank at this peer anyway. `arrived` and the console's Conflicts name those.
+At first it missed an edit that had put back the very value which PostgreSQL had. That is now listed if the history shows the value leave and return. The database may have seen both, so this is sometimes needless.
+It leaves out an edit that loses by rank at this peer anyway, which `arrived` and the console's Conflicts name.

@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -70,24 +72,36 @@ final class LateCommits {
         }
     }
 
-    /** Of each cell that it has written, only the latest other edit counts. One that follows it has settled the matter. */
+    /** Of each cell that it has written, only the latest other edit counts. One that follows it has settled the matter. One that has put back what the database had counts too, since nothing says that the database has seen it. */
     private boolean listIfPassed(RowChange update, String transaction, long madeMs, PastMoves.Life life)
             throws SQLException {
+        List<Value> seen = Objects.requireNonNull(update.before());
         Map<Integer, PeerRows.Past> latest = new HashMap<>();
+        Set<Integer> left = new HashSet<>();
         for (PeerRows.Past past : life.changes()) {
             if (!past.transaction().equals(transaction)) {
-                past.change().changedColumns().forEach(column -> latest.put(column, past));
+                for (int column : past.change().changedColumns()) {
+                    latest.put(column, past);
+                    if (Objects.requireNonNull(past.change().before())
+                            .get(column)
+                            .equals(seen.get(column))) {
+                        left.add(column);
+                    }
+                }
             }
         }
-        List<Value> seen = Objects.requireNonNull(update.before());
-        List<Value> passed = new ArrayList<>(seen);
+        List<Value> written = Objects.requireNonNull(update.after());
+        List<Value> passed = new ArrayList<>(written);
         String rival = null;
         for (int column : update.changedColumns()) {
             if (latest.get(column) instanceof PeerRows.Past past
                     && Outbox.numberOf(past.transaction()) < Outbox.numberOf(transaction)
                     && timeMsOf(past.transaction()) >= madeMs
                     && past.change().after() instanceof List<Value> row
-                    && isAThirdValue(row, column, update)) {
+                    && (isAThirdValue(row, column, update)
+                            || (left.contains(column)
+                                    && row.get(column).equals(seen.get(column))
+                                    && !isOfThisDatabase(past)))) {
                 passed.set(column, row.get(column));
                 rival = past.transaction();
             }
@@ -95,11 +109,15 @@ final class LateCommits {
         if (rival != null) {
             session.run(
                     "INSERT INTO crosswalk.orphaned (id, changes, reason) VALUES (gen_random_uuid(), ?, ?)",
-                    json(update.with(seen, passed)),
+                    json(update.with(written, passed)),
                     "%s may be later than a commit of this database, which counts as %s. If its value is the right one, enter that again"
                             .formatted(rival, transaction));
         }
         return rival != null;
+    }
+
+    private boolean isOfThisDatabase(PeerRows.Past past) throws SQLException {
+        return peer.isOwn(past.transaction()) && new Outbox(session, installation).knows(past.transaction());
     }
 
     private boolean isAThirdValue(List<Value> ofThePeer, int column, RowChange update) throws SQLException {

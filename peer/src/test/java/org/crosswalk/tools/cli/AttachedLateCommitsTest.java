@@ -67,6 +67,21 @@ class AttachedLateCommitsTest extends WithLikeCampuses {
     }
 
     @Test
+    void soIsOneThatHasPutBackTheValueWhichTheDatabaseHad() throws Exception {
+        stopAttach("south");
+        sql(
+                "south",
+                "SELECT pg_drop_replication_slot(slot) FROM crosswalk.state; COMMIT; UPDATE sitting SET seats = 6");
+        editAtNorth(true);
+        registry.commit("north", "UPDATE sitting SET seats = 5 WHERE id = 1");
+        registry.ok("wait");
+
+        attach("south");
+
+        awaitRows("south", "SELECT changes::jsonb #>> '{0, 0, after, seats}' FROM crosswalk.orphaned", "5");
+    }
+
+    @Test
     void anEditThatTheDatabaseHasSeenIsNot() throws Exception {
         editAtNorth(true);
         awaitRows("south", "SELECT seats FROM sitting WHERE id = 1", "9");
