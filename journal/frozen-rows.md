@@ -20,6 +20,7 @@ A source that first hears of the drop while it recovers from a lost disk has not
 **Refused.** `apply` makes no such change while the source of a kept mapping that it bears on is not ready (`KeptSources`). Two cures were left on paper. The source could log all that it has sent as soon as the rows are kept, which doubles that mapping's history and still misses a disk that is lost before then. The target could tell events apart by the table that they came from, which fails for two filters of one table.
 
 **Listed.** The target lists what a source's recovery changes, if any edition has followed the one that kept the rows. It uses the list of an upgrade. That had left out every step that was made in pages, which a test with a new rank showed, so such a step is now made at once, up to 100,000 rows.
+For a larger one the list has one line with its time, and the history has the rows. Listing them from the pages was dropped on paper: the step has mostly been begun before anybody knows that it is to be listed, and making it again in one turn needs the heap for all of it. A test with 100,001 rows under the lab's tiny limits did not end in six minutes, so the bound shrinks with those.
 
 Three more cures were left on paper, since each only trades this loss for another.
 
@@ -30,3 +31,4 @@ Three more cures were left on paper, since each only trades this loss for anothe
 | The source recovers under the last edition that its log names, and then takes the rest | Exact for its own rank or default. But the neighbours send again what they say today, so it does nothing for a drop further up |
 
 **Open.** The disk can be lost between `apply` and the source's taking the edition. In such a recovery the rows still change if it brings a new rank or default, or if a mapping in force writes the same table. Events do not name their mapping.
+That is listed, unless the target loses its disk in the same spell. No refusal can foresee that, short of refusing every drop and rank above kept rows.

@@ -428,6 +428,28 @@ class KeptRowsTest {
     }
 
     @Test
+    void ifTheyAreTooManyTheListRefersToTheHistoryWhichHasThem() {
+        int exams = 1_001;
+        String other = "mapping visits: south.visit(id: e) -> west.exam(id: e).";
+        Story story = new Story(OUT, ON, other);
+        story.commit(
+                "north",
+                IntStream.range(0, exams)
+                        .mapToObj(i -> story.upsert("north", "exam", "e" + i, "A"))
+                        .toArray(Edit[]::new));
+        story.settle().applyKeepingRows(OUT, other).host("south").wipe();
+
+        story.apply(other);
+
+        assertThat(new ChangedByUpgrade(new Batch(story.host("west").disk())).take(2))
+                .containsExactly(ChangedByUpgrade.Difference.TOO_MANY);
+        assertThat(KeptHistoryTest.history(story, "west", "exam").stream()
+                        .filter(line -> line.endsWith(" A to none"))
+                        .count())
+                .isEqualTo(exams);
+    }
+
+    @Test
     void aRecoveryThatAltersNothingListsNothing() {
         assertThat(listedAtWest(droppedDuringARecovery().loseDisk("south"))).isEmpty();
     }

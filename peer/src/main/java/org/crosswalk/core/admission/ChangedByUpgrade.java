@@ -20,7 +20,10 @@ public record ChangedByUpgrade(Batch batch) {
     }
 
     /** A row is empty where there is none. */
-    public record Difference(String storedTable, List<Value> before, List<Value> after, Cause cause) {}
+    public record Difference(String storedTable, List<Value> before, List<Value> after, Cause cause) {
+        /** Stands for the rows of a step that was too large to be listed. The history has them. */
+        public static final Difference TOO_MANY = new Difference("", List.of(), List.of(), Cause.RECOVERY);
+    }
 
     /** The last step that the earlier release showed. Only the copy for SQL knows its rows. */
     public record LastShown(long series, long step) {}
@@ -75,6 +78,13 @@ public record ChangedByUpgrade(Batch batch) {
             }
         }
         return cause;
+    }
+
+    /** For writes whose step was made in pages, and so has no former rows. */
+    public void noteUnlisted(List<PendingWrite> writes) {
+        if (takeAnyOf(writes) == Cause.RECOVERY) {
+            add(Cause.RECOVERY, Difference.TOO_MANY.storedTable, null, null);
+        }
     }
 
     public boolean concerns(PendingWrite write) {

@@ -33,6 +33,11 @@ public record Limits(int unsealedRows, int untakenBytes, int rowsPerSlice, int c
         return rowsOfLargeWave() * Math.min(rowsPerSlice, 4);
     }
 
+    /** A step that is made in pages has no former rows to list for the operator, and a larger one must be made so. */
+    public int rowsOfListedStep() {
+        return rowsPerSlice < USUAL.rowsPerSlice ? 1_000 : 100_000;
+    }
+
     /** The trial of a step lets go of its rows whenever they have so many bytes. Reading them again is dear, so it uses the heap that there is. */
     public long bytesOfTrial() {
         return rowsPerSlice < USUAL.rowsPerSlice

@@ -2,6 +2,7 @@ package org.crosswalk.host.driver;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.logging.Logger;
@@ -84,8 +85,14 @@ public final class Upgrade {
         ChangedByUpgrade changed = new ChangedByUpgrade(new Batch(store));
         List<ChangedByUpgrade.Difference> rows = changed.take(ROWS_AT_ONCE);
         if (!rows.isEmpty()) {
-            rows.forEach(row -> (row.cause() == ChangedByUpgrade.Cause.UPGRADE ? ofUpgrades : ofRecoveries)
-                    .add(Objects.requireNonNull(stored.tables().get(row.storedTable())), row.before(), row.after()));
+            for (ChangedByUpgrade.Difference row : rows) {
+                UpgradeList list = row.cause() == ChangedByUpgrade.Cause.UPGRADE ? ofUpgrades : ofRecoveries;
+                if (row.equals(ChangedByUpgrade.Difference.TOO_MANY)) {
+                    list.referToTheHistory(Instant.now());
+                } else {
+                    list.add(Objects.requireNonNull(stored.tables().get(row.storedTable())), row.before(), row.after());
+                }
+            }
             ofUpgrades.flush();
             ofRecoveries.flush();
             changed.batch().commit();

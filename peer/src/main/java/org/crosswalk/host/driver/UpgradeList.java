@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.logging.Logger;
 import org.crosswalk.host.credentials.PrivateFiles;
@@ -37,8 +38,21 @@ final class UpgradeList {
             return;
         }
         String change = !was.isReal() ? "added" : !is.isReal() ? "removed" : "changed";
+        write(List.of(new Value.Text(table.title()), new Value.Text(change), was, is));
+    }
+
+    /** In place of the rows of one large step. */
+    void referToTheHistory(Instant time) {
+        write(List.of(
+                Value.NULL,
+                new Value.Text("too many to list"),
+                new Value.Text("'crosswalk history' has them with their former values, shortly before " + time),
+                Value.NULL));
+    }
+
+    private void write(List<Value> line) {
         try {
-            new SheetWriter(unwritten).row(List.of(new Value.Text(table.title()), new Value.Text(change), was, is));
+            new SheetWriter(unwritten).row(line);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
