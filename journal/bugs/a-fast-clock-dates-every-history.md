@@ -18,7 +18,8 @@ At first the time of the last agreement was stored instead. A tester then set a 
 **Second fix.** The peer whose clock was ahead, and one that had shown no change since its start, could not tell that from a slow clock of their own. A greeting now has its sender's time of day, and a clock also counts if it agrees with at least half of the campuses that this run has met.
 Laptops have no vote, since a campus may have thousands that are set by it. Sending each transaction's time of day was not built: it would date a slow origin's edits wrongly.
 
+**Third fix.** What arrived during a recovery kept its stamp's time, since it shows without a step. It is now dated as it comes, after the log has given back the earlier dates.
+
 **Still open.** A peer whose only neighbour's clock differs from its own from the start has the same input whichever of the two is wrong.
-What arrives during a recovery keeps its stamp's time.
 
 **Test.** `TimesInHistoryTest`.

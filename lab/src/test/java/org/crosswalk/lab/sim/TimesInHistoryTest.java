@@ -58,6 +58,25 @@ class TimesInHistoryTest {
     }
 
     @Test
+    void norThoseThatARecoveryBrings() {
+        startAndAgree();
+        cluster.host("south").wipe();
+        cluster.host("north").skewClock(YEAR_MS);
+        enter("north", 2);
+        enter("west", 3);
+
+        cluster.host("south").start();
+        cluster.runFor(3 * Cluster.QUIET_MS);
+        List<Instant> times = timesAtSouth(null, now());
+        assertThat(times).hasSize(3);
+
+        cluster.host("south").wipe();
+        cluster.host("south").start();
+        cluster.runFor(3 * Cluster.QUIET_MS);
+        assertThat(timesAtSouth(null, now())).isEqualTo(times);
+    }
+
+    @Test
     void whatWasEnteredOfflineMeanwhileKeepsItsTime() {
         startAndAgree();
         cluster.host("west").setOffline(true);

@@ -1,5 +1,6 @@
 package org.crosswalk.core.engine;
 
+import com.google.common.collect.Lists;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -44,6 +45,11 @@ record RepairWorker(Core core) implements Recovery.Worker {
     @Override
     public void restoreHistory(byte[] page) {
         core.history.sources.kept().restore(page);
+    }
+
+    @Override
+    public void date(List<Change> changes) {
+        core.history.losses.date(Lists.transform(changes, change -> change.tau.txn()));
     }
 
     @Override

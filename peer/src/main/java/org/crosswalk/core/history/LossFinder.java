@@ -2,6 +2,7 @@ package org.crosswalk.core.history;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -181,10 +182,21 @@ public final class LossFinder implements StepObserver {
         if (sources.kept().latest().equals(now)) {
             newStamps.add(now);
         }
+        if (hasReaders.getAsBoolean()) {
+            date(newStamps, now);
+        }
+    }
+
+    /** Dates those that are far ahead and have no date yet. */
+    public void date(Collection<Tau> stamps) {
+        date(stamps, now());
+    }
+
+    private void date(Collection<Tau> stamps, Tau now) {
         // The time of day is not known before the first turn.
         Dates.Clocks times = clocks.get();
-        if (times.wallMs() > 0 && hasReaders.getAsBoolean()) {
-            newStamps.forEach(stamp -> sources.kept().date(stamp, stamp.origin() == sources.plan().self, now, times));
+        if (times.wallMs() > 0) {
+            stamps.forEach(stamp -> sources.kept().date(stamp, stamp.origin() == sources.plan().self, now, times));
         }
     }
 

@@ -40,6 +40,9 @@ public final class Recovery {
 
         void restoreHistory(byte[] page);
 
+        /** For a neighbour's changes, which will show without a step of their own. */
+        void date(List<Change> changes);
+
         boolean hasJobs();
     }
 
@@ -194,6 +197,7 @@ public final class Recovery {
         }
         if (phase != Phase.READY) {
             openWaves.note(link, message, supplies.hasSomeFrom(link));
+            worker.date(message.changes());
         }
         if (message.wave().isRepair() && !message.is(Message.CREDIT)) {
             repairNeeds.add(message.wave(), message.rests());
