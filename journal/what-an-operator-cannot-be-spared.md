@@ -40,6 +40,14 @@ If it comes after, the target has shown the row, and promise 2 keeps it there wh
 That release logged the delete as one that does not travel, since an insert followed it. In the second story the home does not accept the host's deletes yet, and lists it only later. Such a delete must erase nothing, then or ever.
 Both stories were recorded with 0487a0a, and the test shows that every record of both disks is the same but for those of the definition. That the later grant makes those equal too is argued and not recorded: format 9 keeps no time of a grant. A second reader, a model, has checked this. So the upgrade keeps what each campus showed, and erases nothing on a guess.
 
+## What a lost disk had shown last
+
+`KeptHistoryTest` wanted a recovered peer to list an exam that it had shown, and that a late end of the visit took back while its disk was lost.
+
+In the second story the disk is lost a millisecond earlier, before the exam shows. Every record of the other disks is the same in both, as `nobodyCanTellWhatALostDiskHadShownLast` asserts, and the history must list the exam in one and not in the other.
+Telling a neighbour before each showing only moves that moment, and would make every read wait for one. A peer that has told its source that it has the exam may also have been holding it, so that says no more.
+No table is wrong, and the source's history has the exam. A peer that loses its disk after the exam was taken back has logged that, and lists both changes.
+
 ## A second reading
 
 A model that had written none of these proofs read them against the promises and the code, and ran their tests.

@@ -7,6 +7,7 @@ import static org.crosswalk.lab.editions.Story.copy;
 import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -22,13 +23,12 @@ import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** History lists each change that a peer has shown, whatever rewrites the past, and also after a lost disk. */
 class KeptHistoryTest {
     private static final String VISITS = "mapping v: laptop.visit(id: e) -> north.visit(id: e).";
 
-    private static List<String> history(Story story, String peer, String table) {
+    static List<String> history(Story story, String peer, String table) {
         Table asked = story.host(peer).network().peer(peer).tables().get(table);
         return Streams.stream(story.host(peer)
                         .engine()
@@ -139,17 +139,58 @@ class KeptHistoryTest {
         assertLasting(story.settle(), "south", "exam", "north: none to e1 B", "laptop: e1 B to none");
     }
 
+    /** The exam has shown in one story and not in the other, and nothing that outlasts south's disk differs. */
     @Test
-    @ExpectedToFail("only the lost disk knew that the exam had shown")
-    void whatIsTakenBackWhileTheDiskIsLostIsStillListed() {
-        Story story = new Story(VISITS, copy("north", "south", "north.visit(id: e)"))
+    void nobodyCanTellWhatALostDiskHadShownLast() {
+        Story probe = withAnExamOnItsWay();
+        long startMs = probe.cluster().nowMs();
+        probe.cluster().runUntil(() -> !history(probe, "south", "exam").isEmpty(), 60_000);
+        Story shown = withAnExamOnItsWay();
+        Story unseen = withAnExamOnItsWay();
+        for (Story story : List.of(shown, unseen)) {
+            story.cluster().runFor(probe.cluster().nowMs() - startMs - 1);
+            story.cluster().setCut("south", "north", true);
+        }
+        assertThat(history(unseen, "south", "exam")).isEmpty();
+        unseen.host("south").wipe();
+        List.of(shown, unseen).forEach(story -> story.cluster().runFor(1));
+        assertThat(history(shown, "south", "exam")).hasSize(1);
+        shown.host("south").wipe();
+
+        for (String peer : List.of("north", "laptop")) {
+            assertThat(records(shown, peer)).as(peer).isEqualTo(records(unseen, peer));
+        }
+    }
+
+    @Test
+    void whatIsTakenBackWhileTheDiskIsLostIsListedOnlyAtItsSource() {
+        Story story = afterAnUnheardEndOfAVisit().put("north", "exam", "e1", "B");
+        story.host("south").wipe();
+        story.online("laptop").loseDisk("south");
+
+        assertThat(history(story, "south", "exam")).isEmpty();
+        assertThat(history(story, "north", "exam")).containsExactly("north: none to e1 B");
+    }
+
+    private static Story withAnExamOnItsWay() {
+        Story story = afterAnUnheardEndOfAVisit();
+        return story.commit("north", story.upsert("north", "exam", "e1", "B"));
+    }
+
+    private static Story afterAnUnheardEndOfAVisit() {
+        return new Story(VISITS, copy("north", "south", "north.visit(id: e)"))
                 .put("laptop", "visit", "e1")
                 .offline("laptop")
-                .delete("laptop", "visit", "e1")
-                .put("north", "exam", "e1", "B");
-        story.host("south").wipe();
-        assertThat(history(story.online("laptop").loseDisk("south"), "south", "exam"))
-                .hasSize(2);
+                .delete("laptop", "visit", "e1");
+    }
+
+    private static List<String> records(Story story, String peer) {
+        List<String> records = new ArrayList<>();
+        story.host(peer)
+                .disk()
+                .forEach((key, value) -> records.add(
+                        HexFormat.of().formatHex(key) + " " + HexFormat.of().formatHex(value)));
+        return records;
     }
 
     @Test
