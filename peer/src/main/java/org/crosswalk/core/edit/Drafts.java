@@ -19,6 +19,7 @@ import org.crosswalk.core.admission.holds.Constraints.Reference;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.PartedEntries;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Stamps;
@@ -147,7 +148,10 @@ final class Drafts {
                 }
             }
         }
-        return findShown(by, values).map(Image::birthsToNote).findFirst().orElse(Stamps.NONE);
+        return findShown(by, values)
+                .map(new PartedEntries(shown)::birthsToNote)
+                .findFirst()
+                .orElse(Stamps.NONE);
     }
 
     Draft open(Image base) {
