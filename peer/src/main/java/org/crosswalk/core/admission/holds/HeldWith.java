@@ -176,7 +176,9 @@ final class HeldWith {
 
     private static boolean mayHaveHeldBefore(Row row, Event event, Visibility visibility) {
         return row.shownBase != row.base
-                || row.events.stream().anyMatch(other -> other.tau.isBefore(event.tau) && visibility.isHeld(other));
+                || row.events.stream()
+                        .anyMatch(other -> other.tau.isBefore(event.tau)
+                                && (visibility.isHeld(other) || visibility.alters(other)));
     }
 
     private static boolean meetsKeptKey(Event event, @Nullable Life visible, @Nullable Life before) {
