@@ -327,8 +327,8 @@ final class OwnEvents {
         for (int c = 0; c < cells.length; c++) {
             Tau saw = sawInJoined(met, draft, c);
             if (rel.keyPlace[c] < 0 && draft.typed.get(c)) {
-                boolean isRenamed = rel.isParent
-                        && rel.isName(c)
+                // Only an update replaces what the children of a peer without this table say of their parent.
+                boolean isUpdate = rel.isParent
                         && draft.isMoved()
                         && draft.base != null
                         && draft.base.own() != null
@@ -339,7 +339,7 @@ final class OwnEvents {
                 cells[c] = typedOver(
                         cell(
                                 draft.spelled[c],
-                                isRenamed ? Cell.Verb.UPDATE : Cell.Verb.INSERT,
+                                isUpdate ? Cell.Verb.UPDATE : Cell.Verb.INSERT,
                                 stamp,
                                 rel.place(c),
                                 saw),
