@@ -41,7 +41,9 @@ final class NamedParent {
         List<Value> values = nameIn(match, parent, access);
         List<Image> rows = tables.find(access, values);
         if (!rows.isEmpty()) {
-            return rows.getFirst().support().support().taint().isEmpty();
+            int children = match.rows()[parent.atom()].rel().id;
+            return rows.getFirst().support().support().taint().isEmpty()
+                    && !rows.getFirst().witnesses().stream().allMatch(support -> isEchoOf(children, support));
         }
         // A row is not found under UNIQUE values that it has given up.
         return !access.isKey()
@@ -49,6 +51,32 @@ final class NamedParent {
                         .findFirst()
                         .filter(ghost -> !ghost.life().isHidden)
                         .isPresent();
+    }
+
+    /** Whether it was gathered elsewhere from the rows of this table. It would end if they stopped stating their parent. */
+    private static boolean isEchoOf(int children, Image.Witness support) {
+        return !support.statement().isEntry() && support.claim().route().has(children);
+    }
+
+    /** The hidden parent that a head states in its place, as a home. What comes back of it is then for that row, and brings no other. */
+    static List<Home> hidden(Derivation child) {
+        Tables tables = child.tables();
+        return !isCovered(child.speaker(), child.target())
+                ? List.of()
+                : child.target().covers.stream()
+                        .flatMap(cover -> cover.unread().stream())
+                        .distinct()
+                        .flatMap(parent -> {
+                            Access access = access(tables, parent);
+                            List<Value> name = nameIn(child.match(), parent, access);
+                            return (access.isKey() ? tables.ghosts(access.rel(), name) : List.<Image.Piece>of())
+                                    .stream()
+                                            .limit(1)
+                                            .filter(ghost -> ghost.life().isHidden)
+                                            .map(ghost ->
+                                                    new Home(access.rel().id, ghost.life().birth, ghost.key(), false));
+                        })
+                        .toList();
     }
 
     private static Access access(Tables tables, Cover.Parent parent) {
