@@ -64,7 +64,11 @@ record Foundlings(Reading reading) {
                     .anyMatch(column -> child.winner(column).author().origin() == taken.origin());
             boolean isOthers =
                     births(meant).anyMatch(noted::has) && insert.claim().root().origin() != taken.origin();
-            if ((isTakers && areEntered(meant, parent) && !isKept(child, taken))
+            if ((isTakers
+                            && !insert.claim().root().isAfter(taken)
+                            && isEntered(meant)
+                            && isEntered(parent)
+                            && !isKept(child, taken))
                     || ((!isTakers || isOthers) && canBeToldApart(meant, parent, taken))) {
                 return true;
             }
@@ -88,12 +92,24 @@ record Foundlings(Reading reading) {
 
     /** A reference may name its parent. Otherwise its insert has noted all parents, which holds until an edit chooses another. */
     private static Stamps noted(Image child, Image.Witness insert, Table.ForeignKey reference) {
-        Stamps named = child.winner(reference.columns().getFirst()).parent();
+        Stamps named = named(child, insert.claim(), reference.columns().getFirst());
         return named.size() > 0
                 ? named
                 : isEdited(child, reference.columns())
                         ? Stamps.NONE
                         : insert.claim().support().seen();
+    }
+
+    /** Of several inserts that are one row, each names its own parent, until an edit chooses one for all. */
+    private static Stamps named(Image child, Claim insert, int column) {
+        int place = child.rel().keyPlace[column];
+        List<Stamps> ofKey = insert.support().parents();
+        if (!child.winner(column).isInsert()) {
+            return child.winner(column).parent();
+        } else if (insert.cell(column) instanceof Cell said) {
+            return said.parent();
+        }
+        return place < 0 ? child.winner(column).parent() : place < ofKey.size() ? ofKey.get(place) : Stamps.NONE;
     }
 
     /** With ids, a number is a name. */
@@ -117,10 +133,12 @@ record Foundlings(Reading reading) {
         } else if (left.isLive() && births(newcomer).anyMatch(left.births()::has)) {
             // Rows with one key are one row, also while a hold hides one of them.
             return false;
-        } else if (left.isLive() || find(meant, after(left.left())).isPresent()) {
+        } else if (left.isLive()
+                || (isEntered(meant) && find(meant, after(left.left())).isPresent())) {
             return true;
         }
-        return areEntered(meant, parent)
+        return isEntered(meant)
+                && isEntered(parent)
                 && !left.isHidden()
                 && !isReplacedAtOnce(left, newcomer)
                 && isReused(left, newcomer)
@@ -205,8 +223,8 @@ record Foundlings(Reading reading) {
     }
 
     /** A row that is gathered from others is only its key. */
-    private static boolean areEntered(Image one, Image other) {
-        return one.support().latest().isSome() && other.support().latest().isSome();
+    private static boolean isEntered(Image row) {
+        return row.support().latest().isSome();
     }
 
     private static Stream<Tau> births(Image row) {

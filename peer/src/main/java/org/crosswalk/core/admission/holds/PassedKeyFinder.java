@@ -22,7 +22,9 @@ record PassedKeyFinder(
     void find(TrialRow item, Value @Nullable [] sound, List<Fault> faults) {
         List<Fault> found = new ArrayList<>(0);
         for (Reference reference : constraints.of(item.rel()).parents()) {
-            if (item.now() != null && (item.isWritten || reference.child().differ(sound, item.now()))) {
+            if (item.now() != null
+                    ? item.isWritten || reference.child().differ(sound, item.now())
+                    : joinsAnother(item)) {
                 test(item.row(), reference, found);
             }
         }
@@ -39,6 +41,11 @@ record PassedKeyFinder(
         } else {
             faults.addAll(found);
         }
+    }
+
+    /** An item that merges into another's row may change no value of that, and still be for another parent. */
+    private boolean joinsAnother(TrialRow child) {
+        return child.isWritten && visibility.state(child.row()).live(child.rel()) != null;
     }
 
     /**
