@@ -121,7 +121,8 @@ record Followers(Reading reading) {
         for (Input input : Iterables.filter(inputs, each -> !each.isCounted())) {
             String row = input.item().rel().table.name()
                     + Constraints.text(input.item().key());
-            if (reading.asShown(input, reading.shown()).body().needs(txn).any(reading::isHeld)) {
+            if (input.kind() != State.END
+                    && reading.asShown(input, reading.shown()).body().needs(txn).any(reading::isHeld)) {
                 return Optional.of("brings " + row + " a value that is made from a held one");
             } else if (updatesAHeldRow(input, inputs, rowBefore(input, reading.shown()))) {
                 return Optional.of("updates " + row + ", which only a held one supports");
