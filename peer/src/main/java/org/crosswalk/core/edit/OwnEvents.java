@@ -193,7 +193,7 @@ final class OwnEvents {
             }
         }
         for (Image.Piece part : editedParts(base)) {
-            edit(draft.rel, part, cells);
+            edit(draft.rel, part, cells, draft.leavesOthers() ? Claim.STAYS_HERE : 0);
         }
         if (own != null && showsWhereItNoLongerIs(base, own)) {
             edit(draft.rel, base.parts().getFirst(), cells);
@@ -280,12 +280,16 @@ final class OwnEvents {
     }
 
     private void edit(Rel rel, Image.Piece part, Cell[] cells) {
+        edit(rel, part, cells, 0);
+    }
+
+    private void edit(Rel rel, Image.Piece part, Cell[] cells, int flags) {
         if (part.takesEdits()) {
             add(
                     rel,
                     part.key(),
                     State.EDIT,
-                    new Claim(birthOf(rel, part), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells));
+                    new Claim(birthOf(rel, part), null, List.of(), part.life().since(), 0, flags, Tau.NONE, cells));
         }
     }
 
@@ -327,8 +331,8 @@ final class OwnEvents {
         for (int c = 0; c < cells.length; c++) {
             Tau saw = sawInJoined(met, draft, c);
             if (rel.keyPlace[c] < 0 && draft.typed.get(c)) {
-                boolean isRenamed = rel.isParent
-                        && rel.isName(c)
+                // Only an update replaces what the children of a peer without this table say of their parent.
+                boolean isUpdate = rel.isParent
                         && draft.isMoved()
                         && draft.base != null
                         && draft.base.own() != null
@@ -339,7 +343,7 @@ final class OwnEvents {
                 cells[c] = typedOver(
                         cell(
                                 draft.spelled[c],
-                                isRenamed ? Cell.Verb.UPDATE : Cell.Verb.INSERT,
+                                isUpdate ? Cell.Verb.UPDATE : Cell.Verb.INSERT,
                                 stamp,
                                 rel.place(c),
                                 saw),
@@ -440,7 +444,7 @@ final class OwnEvents {
                         || (isOwn && rel.naming() != null && !draft.hasTyped(rel.naming())));
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
-                .filter(cell -> !isOwn || rel.isName(column) || !cell.hasComeHome())
+                .filter(cell -> !isOwn || !cell.hasComeHome())
                 .findFirst()
                 .orElse(null);
         if (old == null || old.kind() == Cell.Kind.DEFAULT) {
@@ -484,7 +488,7 @@ final class OwnEvents {
         // Those who accept a NULL hear of it by the matches that the row had under its old key.
         Cell[] typed = new Cell[cleared.length];
         draft.typed.stream().forEach(c -> typed[c] = cleared[c]);
-        if (Arrays.stream(typed).anyMatch(Objects::nonNull)) {
+        if (Arrays.stream(typed).anyMatch(Objects::nonNull) && !draft.leavesOthers()) {
             editedParts(base).forEach(part -> edit(draft.rel, part, typed));
         }
     }

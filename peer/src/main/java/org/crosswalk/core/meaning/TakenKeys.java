@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
@@ -71,11 +72,9 @@ public final class TakenKeys {
         State item = speaker.tables.world.sibling(rel, speaker.key);
         for (Life life : mayBeIn(rel, item) ? Lives.asWritten(item, rel) : List.<Life>of()) {
             if (isStoredHere(life) && new TakenKeys(speaker.tables.world, rel).isKeptBack(speaker.key, life)) {
-                Cell placed = life.statements.getFirst().claim().support();
                 Cell[] cells = new Cell[rel.width];
                 for (int column : CorrectedKey.of(rel, life).keySet()) {
-                    cells[column] =
-                            placed.asKey(speaker.key, rel.keyPlace[column]).replaced();
+                    cells[column] = formerNumber(speaker, life, column);
                 }
                 speaker.give(new Given(
                         speaker.plan.self,
@@ -87,6 +86,31 @@ public final class TakenKeys {
                         Claim.patch(life.birth, Claim.FOLLOWS, cells)));
             }
         }
+    }
+
+    /** The one that it had before the correction. If an earlier correction had given it that, its first may be somebody else's by now. */
+    private static Cell formerNumber(Speaker speaker, Life life, int column) {
+        Rel rel = speaker.rel;
+        Value stored = speaker.key.get(rel.keyPlace[column]);
+        Tables before = speaker.tables.before(CorrectedKey.movedAt(rel, life));
+        List<Value> key = new ArrayList<>(speaker.key);
+        before.world
+                .sibling(rel, speaker.key)
+                .correctedKey(rel, life.birth)
+                .forEach((c, value) -> key.set(rel.keyPlace[c], value));
+        return Stream.ofNullable(before.row(rel, List.copyOf(key)))
+                .filter(was -> was.life().births.has(life.birth))
+                .map(was -> was.winner(column))
+                .filter(Cell::isCorrection)
+                .map(number -> number.with(
+                        number.value(), number.value().equals(stored) ? Cell.Kind.REPLACED : Cell.Kind.ENTERED))
+                .findFirst()
+                .orElseGet(() -> life.statements
+                        .getFirst()
+                        .claim()
+                        .support()
+                        .asKey(speaker.key, rel.keyPlace[column])
+                        .replaced());
     }
 
     private static boolean isStoredHere(Life life) {
@@ -118,16 +142,17 @@ public final class TakenKeys {
         return theirs.isBefore(CorrectedKey.movedAt(rel, mover));
     }
 
-    /** For mappings: an own row with an id, without a corrected name that another row has. The corrector itself may merge it with one that it sees. */
+    /** For mappings: a row with an id, without a corrected name that another row has. The corrector itself may merge it with one that it sees. */
     static Image lessTakenName(Tables tables, Image row) {
         Rel rel = row.rel();
         Tau corrected = correctedAt(row);
-        if (corrected.isNone() || !row.life().isLive() || row.own() == null) {
+        if (corrected.isNone() || !row.life().isLive()) {
             return row;
         }
         Tables asEntered = new Tables(tables.plan, tables.world, true);
         List<Value> name = row.at(rel.byName().columns());
         boolean isTaken = !name.contains(Value.NULL)
+                && asEntered.keys(rel.byName(), name).stream().anyMatch(key -> mayBeAnother(tables.world, row, key))
                 && asEntered.find(rel.byName(), name).stream()
                         .anyMatch(other -> other.at(rel.byName().columns()).equals(name)
                                 && correctedAt(other).isBefore(corrected)
@@ -139,6 +164,14 @@ public final class TakenKeys {
         Image former =
                 row.less((column, cell) -> rel.isName(column) && cell.age().equals(corrected));
         return former.at(rel.byName().columns()).contains(Value.NULL) ? row : former;
+    }
+
+    /** Merging the rows under a name is dear, and mostly they are only this one under its other codes. */
+    private static boolean mayBeAnother(World world, Image row, List<Value> key) {
+        return row.parts().stream()
+                        .noneMatch(part -> part.life().isLive() && part.key().equals(key))
+                && world.state(row.rel(), key).live(row.rel()) instanceof Life other
+                && areTwoOfOnePeer(supportsOf(row), other.statements);
     }
 
     /** Whether this peer has given it the name of a row that it saw. Format 14 and earlier did not note that. */
