@@ -74,20 +74,12 @@ final class LateCommits {
 
     /** Of each cell that it has written, only the latest other edit counts. One that follows it has settled the matter. One that has put back what the database had counts too, since nothing says that the database has seen it. */
     private boolean listIfPassed(RowChange update, String transaction, long madeMs, PastMoves.Life life)
-            throws SQLException {
-        List<Value> seen = Objects.requireNonNull(update.before());
-        Map<Integer, PeerRows.Past> latest = new HashMap<>();
-        Set<Integer> left = new HashSet<>();
+            throws SQLException, IOException {
+        Map<Integer, PeerRows.Past> returns = returns(update, transaction);
+        Map<Integer, PeerRows.Past> latest = new HashMap<>(returns);
         for (PeerRows.Past past : life.changes()) {
             if (!past.transaction().equals(transaction)) {
-                for (int column : past.change().changedColumns()) {
-                    latest.put(column, past);
-                    if (Objects.requireNonNull(past.change().before())
-                            .get(column)
-                            .equals(seen.get(column))) {
-                        left.add(column);
-                    }
-                }
+                past.change().changedColumns().forEach(column -> latest.put(column, past));
             }
         }
         List<Value> written = Objects.requireNonNull(update.after());
@@ -99,8 +91,8 @@ final class LateCommits {
                     && timeMsOf(past.transaction()) >= madeMs
                     && past.change().after() instanceof List<Value> row
                     && (isAThirdValue(row, column, update)
-                            || (left.contains(column)
-                                    && row.get(column).equals(seen.get(column))
+                            || (returns.get(column) instanceof PeerRows.Past back
+                                    && back.transaction().equals(past.transaction())
                                     && !isOfThisDatabase(past)))) {
                 passed.set(column, row.get(column));
                 rival = past.transaction();
@@ -114,6 +106,31 @@ final class LateCommits {
                             .formatted(rival, transaction));
         }
         return rival != null;
+    }
+
+    /** By column, the last edit that has brought back the value which the update replaces. The row's life is followed only from there. */
+    private Map<Integer, PeerRows.Past> returns(RowChange update, String transaction) throws IOException {
+        List<Value> seen = Objects.requireNonNull(update.before());
+        Set<Integer> left = new HashSet<>();
+        Map<Integer, PeerRows.Past> returns = new HashMap<>();
+        for (PeerRows.Past past : peer.history(update.shared(), update.key())) {
+            RowChange change = past.change();
+            if (past.transaction().equals(transaction)) {
+                break;
+            } else if (change.before() == null) {
+                left.clear();
+                returns.clear();
+            }
+            for (int column : change.changedColumns()) {
+                if (SharedTable.agree(Objects.requireNonNull(change.before()), seen, List.of(column))) {
+                    left.add(column);
+                } else if (left.contains(column)
+                        && SharedTable.agree(Objects.requireNonNull(change.after()), seen, List.of(column))) {
+                    returns.put(column, past);
+                }
+            }
+        }
+        return returns;
     }
 
     private boolean isOfThisDatabase(PeerRows.Past past) throws SQLException {
