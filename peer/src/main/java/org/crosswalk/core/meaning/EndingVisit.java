@@ -1,8 +1,14 @@
 package org.crosswalk.core.meaning;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import org.crosswalk.core.program.Numbers;
 import org.crosswalk.core.program.Target;
+import org.crosswalk.core.program.Version;
 import org.crosswalk.model.network.Mapping;
+import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Expression.Literal;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -30,23 +36,25 @@ record EndingVisit(Speaker speaker, Tables now, Image row) {
         Tables atArrival = now.before(row.life().since.inRound(Tau.ROUNDS));
         if (row.life().since.isBefore(speaker.txn)) {
             for (Join join : speaker.rules.joins(atArrival.resolved(row), false, atArrival)) {
-                if (leadsBack(join) && Match.all(join, row, now, null).isEmpty()) {
+                if (wayBack(join) instanceof Target back
+                        && Match.all(join, row, now, null).isEmpty()) {
                     Match.all(join, atArrival.resolved(row), atArrival, atArrival)
-                            .forEach(this::recall);
+                            .forEach(former -> recall(former, back));
                 }
             }
         }
     }
 
-    /** Whether the row has only come through the target, which has had it only as a visitor. It then cannot outlast her enrolment there. */
-    private boolean leadsBack(Join join) {
-        return !join.rule.deduces
-                && join.rule.targets.stream()
-                        .anyMatch(target -> target.anchor == join.start
-                                && row.witnesses().stream()
-                                        .allMatch(witness -> Derivation.hasBeenThere(target, witness)
-                                                && !isOfCampus(witness.claim().root(), target.peer))
-                                && takesOnlyVisitors(target));
+    /** The head through whose table alone the row has come, and not from that campus's own insert; or null. */
+    private @Nullable Target wayBack(Join join) {
+        return join.rule.targets.stream()
+                .filter(target -> !join.rule.deduces
+                        && target.anchor == join.start
+                        && row.witnesses().stream()
+                                .allMatch(witness -> Derivation.hasBeenThere(target, witness)
+                                        && !isOfCampus(witness.claim().root(), target.peer)))
+                .findFirst()
+                .orElse(null);
     }
 
     private boolean isOfCampus(Tau insert, int campus) {
@@ -56,47 +64,79 @@ record EndingVisit(Speaker speaker, Tables now, Image row) {
                         && speaker.plan.atlas.numbers.linksOf(origin).containsKey(speaker.plan.peerName(campus)));
     }
 
-    private boolean takesOnlyVisitors(Target target) {
-        String campus = target.rule.mapping.target();
-        return speaker.plan.atlas.numbers.versionsOf(target.peer).stream()
-                .map(version -> version.mapping())
+    private void recall(Match former, Target back) {
+        Join join = former.join();
+        for (int atom = 0; atom < former.rows().length; atom++) {
+            Tau end = endOf(former, atom);
+            if (end.isSome() && guardsEachWayIn(former, atom, back)) {
+                Tables then = now.before(end);
+                for (Match match : Match.all(join, then.resolved(row), then, then)) {
+                    for (Target target : join.rule.targets) {
+                        if (target.anchor == join.start && !match.isBroken()) {
+                            Claimant.give(speaker, then, target, match, row.life());
+                        }
+                    }
+                }
+                return;
+            }
+        }
+    }
+
+    /** When a row of the match was deleted at its origin; or none. */
+    private Tau endOf(Match former, int atom) {
+        return now.current(former.rows()[atom]) instanceof Image guard && guard.life().isDead
+                ? guard.life().left
+                : Tau.NONE;
+    }
+
+    /** Whether the campus has had the row only by copies of this guard. The row then cannot outlast that. */
+    private boolean guardsEachWayIn(Match former, int atom, Target back) {
+        Numbers numbers = speaker.plan.atlas.numbers;
+        String campus = back.rule.mapping.target();
+        Mapping.Atom guard = back.rule.body.get(atom);
+        BiPredicate<Mapping, Mapping.Atom> isSame = names(guard, campus)
+                ? (_, other) -> names(other, campus)
+                : (mapping, other) -> back.isGuard[atom]
+                        && choice(back.rule.mapping, guard) instanceof List<Object> choice
+                        && choice.equals(choice(mapping, other))
+                        && constants(other).equals(constants(guard))
+                        && hasCopy(numbers.table(mapping.source(), other.table().name()), former.rows()[atom]);
+        return numbers.versionsOf(back.peer).stream()
+                .map(Version::mapping)
                 .filter(mapping -> mapping.target().equals(campus)
-                        && !speaker.plan.atlas.numbers.isLaptop(mapping.source())
+                        && !numbers.isLaptop(mapping.source())
                         && mapping.head().stream()
-                                .anyMatch(atom -> atom.table()
-                                        .name()
-                                        .equals(target.atom.table().name())))
-                .allMatch(mapping -> mapping.body().stream().anyMatch(atom -> names(atom, campus)));
+                                .anyMatch(head -> head.table().name().equals(back.atom.table().name())))
+                .allMatch(mapping -> mapping.body().stream().anyMatch(other -> isSame.test(mapping, other)));
     }
 
     private static boolean names(Mapping.Atom atom, String campus) {
-        return atom.terms().stream().anyMatch(term -> term.value().equals(new Literal(new Value.Text(campus))));
+        return constants(atom).contains(new Literal(new Value.Text(campus)));
     }
 
-    private void recall(Match former) {
-        Join join = former.join();
-        if (deletedEnrolment(former) instanceof Life enrolment) {
-            Tables then = now.before(enrolment.left);
-            for (Match match : Match.all(join, then.resolved(row), then, then)) {
-                for (Target target : join.rule.targets) {
-                    if (target.anchor == join.start && !match.isBroken()) {
-                        Claimant.give(speaker, then, target, match, row.life());
-                    }
-                }
-            }
-        }
+    private static Set<Expression> constants(Mapping.Atom atom) {
+        return atom.terms().stream().map(Mapping.Term::value).filter(Literal.class::isInstance).collect(Collectors.toSet());
     }
 
-    private @Nullable Life deletedEnrolment(Match former) {
-        for (int atom = 0; atom < former.rows().length; atom++) {
-            if (names(
-                            former.join().rule.body.get(atom),
-                            former.join().rule.mapping.target())
-                    && now.current(former.rows()[atom]) instanceof Image guard
-                    && guard.life().isDead) {
-                return guard.life();
-            }
-        }
-        return null;
+    /** For each column of its key a constant, or the names of the columns that give it. Null if one is free, so that another row can stand in. */
+    private static @Nullable List<Object> choice(Mapping mapping, Mapping.Atom atom) {
+        List<Object> choice = atom.terms().stream()
+                .filter(term -> atom.table().key().contains(term.column()))
+                .map(term -> term.value() instanceof Literal ? term.value() : (Object) columnsWith(term, mapping, atom))
+                .toList();
+        return choice.size() < atom.table().key().size() || choice.contains(Set.of()) ? null : choice;
+    }
+
+    private static Set<String> columnsWith(Mapping.Term variable, Mapping mapping, Mapping.Atom except) {
+        return mapping.body().stream()
+                .filter(atom -> !atom.equals(except))
+                .flatMap(atom -> atom.terms().stream()
+                        .filter(term -> term.value().equals(variable.value()))
+                        .map(term -> atom.table().columns().get(term.column()).name()))
+                .collect(Collectors.toSet());
+    }
+
+    private boolean hasCopy(int table, Image guard) {
+        return guard.support().route().tables().anyMatch(earlier -> earlier == table || speaker.plan.atlas.leads(earlier, table));
     }
 }

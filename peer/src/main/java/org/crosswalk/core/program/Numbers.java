@@ -148,7 +148,7 @@ public record Numbers(
         return Stream.generate(making).limit(tableCount()).toList();
     }
 
-    int table(String peer, String table) {
+    public int table(String peer, String table) {
         return requireNonNull(ofPeers.get(peer(peer)).tables.get(table));
     }
 
