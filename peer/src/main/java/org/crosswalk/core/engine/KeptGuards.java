@@ -114,7 +114,7 @@ final class KeptGuards {
                 && last.birth().isSome()
                 && !KeptGuard.hasFollowed(
                         new Tables(core.plan, core.rows.present().before(endOf(gone))), row.rel, row.key, last)) {
-            Claim kept = KeptGuard.of(last);
+            Claim kept = KeptGuard.of(row.rel, last);
             boolean isDeleted = end.kind == State.END && end.body.birth().isSome();
             return Change.between(row, kept, gone, kept.ended(isDeleted), now);
         }

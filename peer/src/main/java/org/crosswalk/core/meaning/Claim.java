@@ -71,6 +71,8 @@ public record Claim(
     public static final int STILL_SEEN = 2048;
     /** In an empty patch for a row that has left: it goes on under another key, where its late corrections count. */
     static final int GOES_ON = 65536;
+    /** In a support: a relay keeps it beyond the end of its visit, and hears no more of its row. See {@link KeptGuard}. */
+    static final int KEPT_COPY = 32768;
 
     /** The value of a support whose row inherits no children from one that its transaction ends. A transaction that keeps such children only replaces their parent. */
     public static final Value NEWCOMER = new Value.Text("n");

@@ -16,16 +16,24 @@ public final class KeptGuard {
     private KeptGuard() {}
 
     /** It outlasts the guard's delete. An accepted one ends own supports, and one at the origin ends the copies that do not linger. */
-    public static Claim of(Claim support) {
+    public static Claim of(Rel rel, Claim support) {
         return new Claim(
                 support.birth(),
                 support.support(),
                 support.homes(),
                 support.latest(),
                 Math.max(1, support.depth()),
-                support.flags() | Claim.LINGERS,
+                support.flags() | Claim.LINGERS | (rel.isGuardOnACycle ? 0 : Claim.KEPT_COPY),
                 support.member(),
                 support.cells());
+    }
+
+    /** Whether a kept copy's origin has entered another row under its key since. The copy has missed its own delete, and must not become one with that. */
+    static boolean isReplacedBy(Claim kept, Claim start) {
+        return kept.is(Claim.KEPT_COPY)
+                && start.root().origin() == kept.root().origin()
+                && start.root().isAfter(kept.root())
+                && !(start.is(Claim.MOVED) && start.birth().equals(kept.birth()));
     }
 
     /** Whether an event ends the copy of a row that lives on at home, and that this peer may have passed on since. */
