@@ -21,6 +21,7 @@ import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Six campuses on a ring with a chord, and a laptop, correct two rows in each transaction. Meanwhile up to two are killed, frozen, cut off
@@ -35,6 +36,14 @@ class CorrectionsUnderFaultsTest {
     private static final int FAULTS_AT_ONCE = 2;
     private static final List<String> TABLES = List.of("exam", "essay");
 
+    private enum Harm {
+        KILL,
+        PAUSE,
+        OFFLINE,
+        CUT,
+        LOST_DISK
+    }
+
     private final Set<Host> harmed = new HashSet<>();
     private final Set<List<Value>> endedVisits = new HashSet<>();
     private boolean isADiskLost;
@@ -47,8 +56,29 @@ class CorrectionsUnderFaultsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void eachShowsWholeAndInOrderAndStays(int seed) {
+        play(
+                seed,
+                seed % 2 == 1,
+                1,
+                List.of(Harm.KILL, Harm.PAUSE, Harm.OFFLINE, Harm.CUT, Harm.LOST_DISK, Harm.LOST_DISK));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aLaptopsCorrectionIsShownOrListedWhileACampusRecovers(int seed) {
+        play(seed, false, CAMPUSES, List.of(Harm.LOST_DISK, Harm.OFFLINE, Harm.OFFLINE, Harm.KILL));
+    }
+
+    /** With format 12, each of these showed one correction without the other. */
+    @ParameterizedTest
+    @ValueSource(ints = {2005, 2021, 2031})
+    void twoCorrectionsShowTogetherWhileTwoCampusesAreDown(int seed) {
+        play(seed, true, 1, List.of(Harm.KILL));
+    }
+
+    /** The laptop is drawn as often as so many campuses. */
+    private void play(int seed, boolean hasVisits, int laptopsShare, List<Harm> harms) {
         SplittableRandom random = new SplittableRandom(seed);
-        boolean hasVisits = seed % 2 == 1;
         CorrectionLedger ledger = new CorrectionLedger(TABLES);
         Cluster cluster = new Cluster(network(random, hasVisits), seed, Timing.brisk(random), ledger);
         cluster.startAll();
@@ -57,7 +87,7 @@ class CorrectionsUnderFaultsTest {
         }
         cluster.runUntilQuiet();
         for (int turn = 1; turn <= TURNS; turn++) {
-            Host host = cluster.host("p" + random.nextInt(CAMPUSES + 1));
+            Host host = cluster.host("p" + Math.min(random.nextInt(CAMPUSES + laptopsShare), LAPTOP));
             if (hasVisits && random.nextInt(10) == 0) {
                 endAVisit(cluster, random);
             } else if (random.nextInt(10) == 0) {
@@ -66,7 +96,7 @@ class CorrectionsUnderFaultsTest {
                 correctTwoRows(cluster, host, turn, random, ledger);
             }
             if (harmed.size() < FAULTS_AT_ONCE && random.nextInt(4) == 0) {
-                harm(cluster, cluster.host("p" + random.nextInt(CAMPUSES + 1)), random);
+                harm(cluster, cluster.host("p" + random.nextInt(CAMPUSES + 1)), harms, random);
             }
             cluster.runFor(random.nextInt(random.nextBoolean() ? 40 : 1_500));
         }
@@ -161,7 +191,7 @@ class CorrectionsUnderFaultsTest {
                         .anyMatch(visit -> visit.getFirst().equals(cell.student()) && endedVisits.contains(visit));
     }
 
-    private void harm(Cluster cluster, Host host, SplittableRandom random) {
+    private void harm(Cluster cluster, Host host, List<Harm> harms, SplittableRandom random) {
         if (!isServing(host) || !harmed.add(host)) {
             return;
         }
@@ -169,12 +199,12 @@ class CorrectionsUnderFaultsTest {
                 .sorted()
                 .toList()
                 .get(random.nextInt(host.neighbours().size()));
-        Runnable mend = switch (random.nextInt(6)) {
-            case 0 -> begin(host::kill, host::start);
-            case 1 -> begin(host::pause, host::resume);
-            case 2 -> begin(() -> host.setOffline(true), () -> host.setOffline(false));
-            case 3 -> begin(() -> cut(cluster, host, other, true), () -> cut(cluster, host, other, false));
-            default -> mayLoseItsDisk(host) ? loseDisk(cluster, host) : () -> {};
+        Runnable mend = switch (harms.get(random.nextInt(harms.size()))) {
+            case KILL -> begin(host::kill, host::start);
+            case PAUSE -> begin(host::pause, host::resume);
+            case OFFLINE -> begin(() -> host.setOffline(true), () -> host.setOffline(false));
+            case CUT -> begin(() -> cut(cluster, host, other, true), () -> cut(cluster, host, other, false));
+            case LOST_DISK -> mayLoseItsDisk(host) ? loseDisk(cluster, host) : () -> {};
         };
         cluster.after(random.nextInt(random.nextBoolean() ? 1_000 : 12_000), () -> {
             mend.run();

@@ -106,7 +106,9 @@ record EndingVisit(Speaker speaker, Tables now, Image row) {
                 .filter(mapping -> mapping.target().equals(campus)
                         && !numbers.isLaptop(mapping.source())
                         && mapping.head().stream()
-                                .anyMatch(head -> head.table().name().equals(back.atom.table().name())))
+                                .anyMatch(head -> head.table()
+                                        .name()
+                                        .equals(back.atom.table().name())))
                 .allMatch(mapping -> mapping.body().stream().anyMatch(other -> isSame.test(mapping, other)));
     }
 
@@ -115,7 +117,10 @@ record EndingVisit(Speaker speaker, Tables now, Image row) {
     }
 
     private static Set<Expression> constants(Mapping.Atom atom) {
-        return atom.terms().stream().map(Mapping.Term::value).filter(Literal.class::isInstance).collect(Collectors.toSet());
+        return atom.terms().stream()
+                .map(Mapping.Term::value)
+                .filter(Literal.class::isInstance)
+                .collect(Collectors.toSet());
     }
 
     /** For each column of its key a constant, or the names of the columns that give it. Null if one is free, so that another row can stand in. */
@@ -137,6 +142,9 @@ record EndingVisit(Speaker speaker, Tables now, Image row) {
     }
 
     private boolean hasCopy(int table, Image guard) {
-        return guard.support().route().tables().anyMatch(earlier -> earlier == table || speaker.plan.atlas.leads(earlier, table));
+        return guard.support()
+                .route()
+                .tables()
+                .anyMatch(earlier -> earlier == table || speaker.plan.atlas.leads(earlier, table));
     }
 }
