@@ -58,6 +58,15 @@ class TermTest {
         assertThat(Term.play(settings, seed).breaches).isEmpty();
     }
 
+    /** On a diamond with ids, the code of a course that two campuses have entered comes back as an echo of either. */
+    @ParameterizedTest
+    @ValueSource(longs = {15052, 15062})
+    void noChaseIsStoppedByTheEchoOfASharedCode(long seed) {
+        Term term = Term.play(settings(Registries.SHAPES, ALL_FAULTS, 40, 10, Integer.MAX_VALUE, Work.RENUMBER), seed);
+
+        assertThat(term.breaches).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2})
     void noneIsBrokenIfAFewStudentsAreEditedAllTheTime(long seed) {

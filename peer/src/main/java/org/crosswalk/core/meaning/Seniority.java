@@ -190,13 +190,27 @@ final class Seniority {
         boolean hasName = false;
         for (int c = 0; c < support.cells().length; c++) {
             if (support.cell(c) instanceof Cell cell) {
-                if (!isEchoOfName(cell, c)) {
+                if (!isEchoOfName(cell, c) || hasAnotherAuthor(cell, c)) {
                     return false;
                 }
                 hasName = true;
             }
         }
         return hasName;
+    }
+
+    /** Whether another peer has inserted the row too. Whose name goes on then depends on the supports that count, and so must not decide those. */
+    private boolean hasAnotherAuthor(Cell name, int column) {
+        int author = name.author().origin();
+        for (Statement input : state.inputs) {
+            Claim claim = input.claim();
+            if ((claim.exists() && claim.root().origin() != author)
+                    || (claim.cell(column) instanceof Cell other
+                            && other.author().origin() != author)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** One peer has entered both. Either it has updated the other value since, or it has only inserted this one once more. */
