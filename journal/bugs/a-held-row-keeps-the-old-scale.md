@@ -14,4 +14,14 @@
 Running the new text over the whole past, as for a narrowed mapping, was dropped on paper: a new formula on the way home would read old corrections by the new scale, and a finer one would disclose former grades.
 A peer that is away is not waited for, so it can still get there, and so can an update that is on its way.
 
+**Why it is still open.** A second reader, a model, did not accept the listed hold as closing it: that is the regrade's, and the grade before it is neither converted nor held. These were weighed on paper, and none was built.
+
+| option | |
+|---|---|
+| Refuse while a peer that the column reaches cannot be asked | Some laptop is always away, and `apply` in a bundle can ask no other campus. And a regrade that shows at the change may be held afterwards, so no refusal is complete |
+| Hold the transaction that gave the earlier grade too | It is mostly the whole sheet, so one held regrade would take hundreds of exams away |
+| The source sends a change even where the value stays | Events are worked out again to take them back, so it alters the format. A relay would not pass it on |
+| The receiver empties or converts a value that is older than the formula and has a held one after it | It ends the old scale, and not the empty cell. Each peer would have to trace formulas upstream, and read its rows again at such an edition |
+| `held` notes that a hold is older than a formula | It misses a source that takes the edition late, as from a bundle |
+
 **Test.** `HeldRegradesTest`, and `NewScaleTest`, in which `andKeepsTheGradeToo` and `alsoInARowWhoseRegradeIsHeld` are expected to fail.
