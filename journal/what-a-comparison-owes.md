@@ -21,7 +21,7 @@ Seed 6015 was another fault. The history found a visit under its guest's new num
 
 With long stops, 50 of 51 further seeds then passed. In seed 7010 a guest lost her unshared column, which was set aside. The likely cause is that she got yet another number during the comparison, and a test shows that this does it: the history led further than the copy of the peer's tables.
 A row is now followed only to its last state that the copy has. Long stops were then turned on for every run of that judge, and off again: on an overloaded machine seed 1 failed.
-A student was deleted at north and a newcomer got her number while south's stream was too old, and the newcomer's exam got the deleted one's unshared remark at south. That is not traced.
+A student was deleted at north and a newcomer got her number while south's stream was too old, and the newcomer's exam got the deleted one's unshared remark at south. That is [traced and cured](bugs/a-held-difference-passed-unshared-columns-on.md), and the judge has long stops again.
 
 ## Which rows were one transaction
 
@@ -46,4 +46,5 @@ A commit that was held or compared gets the stamp of its sending, and beats an e
 | List the rivals that the peer shows when it is sent | It misses the commonest case, a peer that has been stopped and is only just hearing from its neighbours |
 | **Ask the history of each such row, at doubling intervals** | A late edit stands there where it was made. It costs a row in `crosswalk.late`, and at most 100 requests in two seconds. Ranks are not looked at, since other campuses have others |
 
-It misses an edit that has put back the very value which PostgreSQL had, and one that loses by rank at this peer anyway. `arrived` and the console's Conflicts name those.
+At first it missed an edit that had put back the very value which PostgreSQL had. That is now listed if the history shows the value leave and return. The database may have seen both, so this is sometimes needless.
+It leaves out an edit that loses by rank at this peer anyway, which `arrived` and the console's Conflicts name.
