@@ -1,5 +1,7 @@
 package org.crosswalk.lab.holds;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.util.Arrays;
@@ -15,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -112,10 +115,11 @@ record Followers(Reading reading) {
         if (inputs.stream()
                 .anyMatch(input -> input.isCounted()
                         && input.kind() == State.START
-                        && input.body().latest().isSome()
-                        && input.body().member().isNone()
                         && !input.body().needs(Tau.NONE).any(reading::isHeld)
-                        && meetsAKeptKey(input))) {
+                        && meetsAKeptKey(input)
+                        && ((input.body().latest().isSome()
+                                        && input.body().member().isNone())
+                                || followsANewNumber(input)))) {
             return Optional.of("repeats an entered row under a key that only a hold keeps");
         }
         for (Input input : Iterables.filter(inputs, each -> !each.isCounted())) {
@@ -229,6 +233,23 @@ record Followers(Reading reading) {
                 && seen != null
                 && !seen.births().has(input.body().birth())
                 && (real == null || !real.births().has(seen.birth()));
+    }
+
+    /** Whether the gathered row that readers see under its key had gone, as its rows began another. */
+    private boolean followsANewNumber(Input input) {
+        Rel rel = input.item().rel();
+        Life seen = requireNonNull(rowBefore(input, reading.shown()));
+        return rel.isParent
+                && before(input, reading.whole()).lives(rel).stream()
+                        .filter(gone -> !gone.isLive() && gone.births().has(seen.birth()))
+                        .anyMatch(gone -> reading.whole().before(gone.left().inRound(Tau.ROUNDS)).rows(rel).stream()
+                                .map(Image::life)
+                                .anyMatch(heir -> heir.since().equals(gone.left())
+                                        && gone.statements().stream()
+                                                .anyMatch(support ->
+                                                        support.claim().birth().isNone()
+                                                                && support.members()
+                                                                        .has(heir.birth()))));
     }
 
     private static boolean supports(Input input) {

@@ -121,7 +121,7 @@ record Foundlings(Reading reading) {
                 : Stream.empty();
     }
 
-    /** A renumbered student is another than her number's next owner. A deleted one is if some value differs that both were given. */
+    /** A renumbered student is another than her number's next owner, also one who is only gathered and whose rows have begun another. A deleted one is if some value differs that both were given. */
     private boolean canBeToldApart(Image meant, Image parent, Tau taken) {
         Image.Piece place = meant.parts().getFirst();
         Life left = after(taken).state(meant.rel(), place.key()).lives(meant.rel()).stream()
@@ -134,7 +134,9 @@ record Foundlings(Reading reading) {
             // Rows with one key are one row, also while a hold hides one of them.
             return false;
         } else if (left.isLive()
-                || (isEntered(meant) && find(meant, after(left.left())).isPresent())) {
+                || find(meant, after(left.left()))
+                        .filter(heir -> isEntered(meant) || heir.life().since().equals(left.left()))
+                        .isPresent()) {
             return true;
         }
         return isEntered(meant)

@@ -247,7 +247,7 @@ public final class Rel {
                         || (!life.isLive() && life.isEdited())
                         || (life.statements.getFirst().claim().birth().isNone()
                                 && !life.statements.getFirst().claim().is(Claim.DEDUCED)
-                                && key.length < width)
+                                && (key.length < width || isParent))
                         || (!life.marks.isEmpty()
                                 && (life.isDeleted
                                         || life.marks.stream()

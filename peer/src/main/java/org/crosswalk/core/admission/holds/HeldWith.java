@@ -1,5 +1,7 @@
 package org.crosswalk.core.admission.holds;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,11 +15,13 @@ import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Life;
+import org.crosswalk.core.meaning.PassedKeys;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
+import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.replay.Tally;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.value.Tau;
@@ -33,7 +37,7 @@ final class HeldWith {
      * Of a counted claim, only those follow who have edited its row, or who bring a newcomer under a key that only the hold keeps.
      * An own one is held only for the last, behind an own insert.
      */
-    static Tau first(Row row, Batch batch, Visibility visibility, int self) {
+    static Tau first(Row row, Rows rows, Visibility visibility, int self) {
         List<Tau> found = new ArrayList<>(1);
         Map<Tau, State> shownBefore = new HashMap<>();
         visibility.forEachShown(row, (shown, event) -> {
@@ -47,8 +51,9 @@ final class HeldWith {
                             : follows(row, shownBefore.getOrDefault(event.tau.txn(), shown), event, visibility))) {
                 found.add(event.txn);
             } else if (found.isEmpty()
-                    && isCountedNewcomer(row, shownBefore.getOrDefault(event.tau.txn(), shown), event, visibility)) {
-                shownMatches(row, event, batch, visibility)
+                    && isCountedNewcomer(
+                            row, shownBefore.getOrDefault(event.tau.txn(), shown), event, rows, visibility)) {
+                shownMatches(row, event, rows.batch, visibility)
                         .filter(txn -> txn.origin() != self)
                         .limit(1)
                         .forEach(found::add);
@@ -60,19 +65,26 @@ final class HeldWith {
         return found.stream().min(Tau::compareTo).orElse(Tau.NONE);
     }
 
-    /** A row that is only gathered from others is nothing but its key, and so is never a newcomer. */
-    private static boolean isCountedNewcomer(Row row, State shown, Event event, Visibility visibility) {
+    /** A row that is only gathered from others is nothing but its key. So it is no newcomer, unless the one before it has got a new number. */
+    private static boolean isCountedNewcomer(Row row, State shown, Event event, Rows rows, Visibility visibility) {
         return event.counted
                 && isSupport(event)
-                && event.body.latest().isSome()
-                && event.body.member().isNone()
                 && !row.rel.isBindings()
                 && event.tau.txn().isAfter(row.baseTau)
                 && mayHaveHeldBefore(row, event, visibility)
                 && meetsKeptKey(
                         event,
                         shown.live(row.rel),
-                        row.stateAt(event.tau.txn().previous()).live(row.rel));
+                        row.stateAt(event.tau.txn().previous()).live(row.rel))
+                && ((event.body.latest().isSome() && event.body.member().isNone())
+                        || wasRenumbered(row, requireNonNull(shown.live(row.rel)), event.tau.txn(), rows));
+    }
+
+    private static boolean wasRenumbered(Row row, Life visible, Tau before, Rows rows) {
+        return row.stateAt(before.previous()).lives(row.rel).stream()
+                .anyMatch(ghost -> ghost.births().has(visible.birth())
+                        && PassedKeys.hasGoneWithItsMembers(
+                                row.rel, ghost, rows.present().before(before)));
     }
 
     /** The transactions by whose matches a counted claim shows. */

@@ -358,7 +358,7 @@ final class Trial {
             makeRoom();
             Row row = item.row();
             item.seeRow(visibility.view(row) == null ? null : row.shown);
-            item.follower = visibility.hasHolds() ? HeldWith.first(row, batch, visibility, plan.self) : Tau.NONE;
+            item.follower = visibility.hasHolds() ? HeldWith.first(row, rows, visibility, plan.self) : Tau.NONE;
             index(row);
             visibility.copies().index(row);
             noteHeldValues(row);
