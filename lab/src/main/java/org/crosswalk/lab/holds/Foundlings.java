@@ -53,7 +53,7 @@ record Foundlings(Reading reading) {
                     ? null
                     : others.stream()
                             .filter(other -> births(other).anyMatch(noted::has))
-                            .findFirst()
+                            .reduce((_, later) -> later)
                             .or(() -> whenWritten.filter(_ -> evenIfParted || !hasParted(parent, insert.claim())))
                             .orElse(null);
             if (meant == null || areOne(meant, parent)) {
