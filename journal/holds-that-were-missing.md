@@ -1,0 +1,56 @@
+# Holds that were missing, and what the oracle was right about
+
+**The problem.** `simulate` failed about one seed in 150, mostly with "would pass to another parent". Earlier readings had put these down to the oracle, since the tables looked right in the shrunk cases.
+For each we printed what the sequential run told the peer, decided from the contract, and then wrote the plainest scenario that has the same cause. That step mattered: three of them put an exam under the wrong course or student in plain use.
+
+| seed | who was wrong | cause | cure | test |
+|---|---|---|---|---|
+| 780016 | the engine | A parent that only exams carry goes by its oldest entry's birth. Its campus recodes that entry, and until the answers come, the row that stays still has the birth. A new exam noted it, and followed the course that had left | A note leaves out a birth whose own entry is another row by now (`PartedEntries`) | `4-an-exam-for-the-entry-that-stays-*` |
+| 910425 | the engine | A natural key beside any `UNIQUE` column was taken for an id, which a child follows by itself | It is exempt only if the parent has not left the key | `3-an-own-exam-does-not-pass-on-with-a-number-*` |
+| 910589 | the engine | A gathered student was only her key. A flat campus renumbers her on each exam, and the host's own exam went to the number's next owner | See below | `3-an-own-exam-does-not-pass-to-the-next-owner-*` |
+| 3039 | the engine | The echo of an own undo brought a held exam under another key. That row had no held event, only an altered one, so nobody looked for followers there | Altered events count | `a-regrade-of-a-held-exam-that-an-own-undo-has-moved` |
+| 3020 | both | A child that merges into another and changes no value was never tested. The oracle read only the winner's parent | Both test each insert | `a-returning-exam-joins-one-of-its-codes-next-owner` |
+| 910076 | the oracle | It applied the rule for a number-giver's own children to a later insert, and judged a parent under her first name | | `a-late-exam-joins-*`, `a-renumbered-student-is-entered-again-*` |
+| 910425, at first | the oracle | It found a held value in the end of a row | | `the-delete-of-a-held-exam-brings-no-value` |
+
+Three seeds had two causes each. A shrunk case that passes says nothing of its seed, which must be played again.
+
+## A gathered student's new number
+
+We first let the oracle go: a flat campus's new number looks just like a student's only exam being given to another. The second reader refused that, since a wrong person is worse than a needless hold. The plain scenario then failed at once.
+
+| option | why not, or what came of it |
+|---|---|
+| Every gathered row that comes again is another | A hold for a missing course would never lift when its next exam arrives |
+| It is another if any of its rows has moved | An exam that is moved to an existing course would do that |
+| **It is another if its last rows begin a new one as they leave** | Chosen. Gathered parents without further columns are now listed by birth too |
+
+Holding the new number was not enough. The newcomer merged with the row that the hold keeps, and Ada's exams showed with Bo's name. So it waits too, as an entered newcomer does.
+**The price:** if a course's only exam is moved to a new course, and that is held or leaves an own exam behind, the next exam of the old course is held too.
+
+## Two starts in one round
+
+`a-laptop-repeats-exams-of-a-recoded-course` ended otherwise than the sequential run. We had guessed at a speaker that is not woken. Waking every speaker at every change made no difference.
+The first event in which the two runs differed, in the much smaller seed 910186, showed a support that was displaced in one and not in the other. A start can displace the copies of another birth, and starts of one round had no order. They now go by birth.
+
+That transaction still flips until the chase is stopped, though now alike in every order. A campus with offerings recodes its own course to the code of a gathered one, on a diamond, and its name goes round as a return and as a support in turn. On a chain without offerings it comes to rest.
+
+## A student whom only her exam states
+
+A relay that lacks or hides a student lets her exam state her. She came back from the next peer, the exam stopped stating her, she went, and so on.
+
+| option | what came of it |
+|---|---|
+| A row that its own children have brought does not speak for itself | It ends the loop. Alone it would bring a hidden student back without a name |
+| **That, and a hidden student counts as the home of what her exam states** | Chosen. What comes back is then a return, and the exam stays held at the relay |
+
+The refused new id had a cause of its own. A student whom another campus enters again is the same, but a new id counted as a new number, and the exam's statement as an entry by her home.
+
+## A title that comes with a new id
+
+No test had been kept. Of 192 generated triangles, three failed: the course is entered at the campus with ids, and its exam at the flat one. A row with a new key is logged as an insert, and so was a value typed with it. Only an update replaces what a flat exam says of its own course. It is now logged as one.
+
+## Not cured
+
+- **An exam for a student who was renumbered and then deleted at her home** can arrive there under her first number, and join that number's next owner (`simulate --only 910589`). A deleted own row leaves no ghost to compare with.
+- **An exam that gives its course other credits** while a campus is away: [the trials](bugs/stuck-exam-changes-its-course.md) still stand.
