@@ -146,6 +146,7 @@ final class News {
                     && !(speaker.plan.isLimited && cell.isFiller())
                     && isKept(cell, formula)
                     && !repeatsName(cell, formula)
+                    && !repeatsTheEntry(cell, formula)
                     && (cell.isInsert() || !destination.isOnlyRenamed(formula));
             boolean takesBack = result.isOnlyStated()
                     && standing.get(to) instanceof Cell sent
@@ -292,6 +293,21 @@ final class News {
                 && target.identity.contains(formula.column())
                 && (!Derivation.hasBeenThere(target, witness)
                         || formula.reads().stream().allMatch(this::isAsItCame));
+    }
+
+    /** Nor has it anything to say of a value that children only repeat. Its home would send that back as a copy, in place of its own. */
+    private boolean repeatsTheEntry(Cell cell, Target.Formula formula) {
+        Spot spot = formula.owners().getFirst();
+        return cell.isInsert()
+                && formula.reads().size() == 1
+                && witness.statement().isEntry()
+                && isAsItCame(spot)
+                && witness.claim().cell(spot.column()) instanceof Cell given
+                && !given.route().isCopy
+                && witness.part().life().statements.stream()
+                        .anyMatch(gathered -> !gathered.isEntry()
+                                && gathered.claim().cell(spot.column()) instanceof Cell said
+                                && said.age().equals(cell.age()));
     }
 
     private boolean isAsItCame(Spot spot) {
