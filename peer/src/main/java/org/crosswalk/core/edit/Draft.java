@@ -131,6 +131,26 @@ final class Draft {
                                 .equals(requireNonNull(base).life().birth()));
     }
 
+    /** Whether its author has noted no parent, and may have no such table. It would not hear of the next number if this cascade noted one. */
+    boolean followsOnlyByCascade(int column) {
+        return base != null
+                && base.own() == null
+                && cascaded.get(column)
+                && !chosen.get(column)
+                && !base.winner(column).namesItsParent();
+    }
+
+    /** Whether all that is one with an own row was gathered from children that came after it. Those are its own, and take its new name. */
+    boolean hasOnlyGainedChildren() {
+        return base != null
+                && base.own() instanceof Image.Piece own
+                && !base.isShared()
+                && base.parts().stream()
+                        .allMatch(part -> part.equals(own)
+                                || !part.life().isLive()
+                                || part.life().since().isAfter(own.life().birth()));
+    }
+
     /** Whether it is another peer's row that an edit has given a new key, which hides it and enters another. */
     boolean isTakenOver() {
         return base != null && base.own() == null && isMoved() && !keepsItsAuthor();

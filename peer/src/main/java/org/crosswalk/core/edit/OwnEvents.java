@@ -92,6 +92,8 @@ final class OwnEvents {
         for (int c = 0; parents != null && !draft.isTakenOver() && !draft.isAdopted() && c < draft.rel.width; c++) {
             if (draft.followsByItself(c, parents[c])) {
                 draft.typed.clear(c);
+            } else if (draft.followsOnlyByCascade(c)) {
+                parents[c] = Stamps.NONE;
             }
         }
         if (draft.isDeleted && draft.rel.naming() == null) {
@@ -210,7 +212,7 @@ final class OwnEvents {
         if (own == null && draft.rel.naming() instanceof int[] naming && draft.hasTyped(naming)) {
             renameOtherEntries(draft.rel, base, cells);
         }
-        if (own != null && draft.isRecognised && draft.isParting()) {
+        if (own != null && draft.isParting() && (draft.isRecognised || draft.hasOnlyGainedChildren())) {
             correctOtherNames(draft, base, met);
         }
     }
