@@ -43,7 +43,7 @@ public record Claim(
     /** It only says which UNIQUE values the placeholder in its key stands for. */
     static final int NAME = 4;
     /** Its source has left and is there only for a child, or rests on another insert than its birth. It does not end with that birth. */
-    static final int LINGERS = 8;
+    public static final int LINGERS = 8;
     /** In a change: it is of a patch, and so counts also without its start. */
     static final int OF_PATCH = 16;
     /** In an own delete: the row has only moved, so nothing is to be deleted elsewhere. */

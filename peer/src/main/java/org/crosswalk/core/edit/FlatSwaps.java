@@ -1,0 +1,117 @@
+package org.crosswalk.core.edit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.crosswalk.core.admission.holds.Constraints;
+import org.crosswalk.core.admission.holds.Constraints.Reference;
+import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Home;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.replay.Rows;
+import org.crosswalk.model.value.Value;
+
+/**
+ * Refuses to pass a number from one entered row to another within a transaction, if a peer without their table has entered a child of either. That child
+ * goes on gathering its parent under the old number for some hops, and a peer with ids would take that for the number's new owner.
+ */
+record FlatSwaps(Plan plan, Rows rows, Constraints constraints, Tables shown) {
+    void requireNone(List<Draft> drafts) {
+        List<Draft> renamed = drafts.stream().filter(FlatSwaps::isRenamed).toList();
+        Map<List<Object>, Draft> formerOwners = new HashMap<>();
+        renamed.forEach(row ->
+                formerOwners.put(List.of(row.rel, requireNonNull(row.base).at(name(row.rel))), row));
+        for (Draft taker : renamed) {
+            List<Value> number = EditRunner.pick(taker.values, name(taker.rel));
+            if (formerOwners.get(List.of(taker.rel, number)) instanceof Draft giver) {
+                Stream.of(giver, taker)
+                        .map(row -> requireNonNull(row.base))
+                        .filter(row -> !row.isGathered() && hasAnIdSomewhere(row))
+                        .flatMap(this::homesOfFlatChildren)
+                        .findFirst()
+                        .ifPresent(home ->
+                                refuse(taker.rel, number, home, "give each new value in a transaction of its own"));
+            } else if (isReusedByAHost(requireNonNull(taker.base), number)) {
+                homesOfFlatChildren(taker.base)
+                        .findFirst()
+                        .ifPresent(home -> refuse(taker.rel, number, home, "change it where the row was entered"));
+            }
+        }
+    }
+
+    private static int[] name(Rel rel) {
+        return rel.naming() instanceof int[] naming ? naming : rel.key;
+    }
+
+    private static boolean isRenamed(Draft row) {
+        int[] name = name(row.rel);
+        return row.rel.isParent
+                && !row.isDeleted
+                && row.base instanceof Image base
+                && row.hasTyped(name)
+                && !base.at(name).equals(EditRunner.pick(row.values, name));
+    }
+
+    /** A home with ids passes on what it has gathered beside its entry. A host with ids has that under the numbers that it has given up too. */
+    private boolean isReusedByAHost(Image row, List<Value> number) {
+        Rel rel = row.rel();
+        return rel.naming() != null
+                && row.own() == null
+                && !row.isGathered()
+                && row.witnesses().stream().anyMatch(witness -> witness.claim().is(Claim.LINGERS))
+                && rows.get(rel, List.of(plan.codeOf(rel, number))).state().lives(rel).stream()
+                        .anyMatch(former -> !former.isSameRow(row.life()));
+    }
+
+    private boolean hasAnIdSomewhere(Image row) {
+        return row.witnesses().stream()
+                .flatMapToInt(witness -> witness.claim().route().tables())
+                .anyMatch(table -> plan.atlas.knows(table) && plan.atlas.naming(table) != null);
+    }
+
+    private Stream<Home> homesOfFlatChildren(Image parent) {
+        return constraints.of(parent.rel()).children().stream()
+                .flatMap(reference -> children(parent, reference).flatMap(child -> flatHomes(child, reference)));
+    }
+
+    private Stream<Image> children(Image parent, Reference reference) {
+        return reference.parent().of(parent.values()) instanceof Value[] key
+                ? constraints.having(reference.child(), key, Integer.MAX_VALUE).stream()
+                        .flatMap(row -> Stream.ofNullable(shown.row(row.rel, row.key)))
+                : Stream.empty();
+    }
+
+    /** The tables with fewer foreign keys in which it was entered without a parent to note, and to which a mapping leads back. */
+    private Stream<Home> flatHomes(Image child, Reference reference) {
+        int references = child.rel().table.foreignKeys().size();
+        return child.witnesses().stream()
+                .filter(witness -> !witness.statement().isOwn()
+                        && !child.winner(reference.child().columns()[0]).namesItsParent())
+                .flatMap(witness -> witness.claim().homes().stream()
+                        .filter(home -> home.canMove()
+                                && plan.atlas.isTableOf(witness.claim().root().origin(), home.table())))
+                .filter(home -> plan.atlas
+                                .numbers
+                                .withFirstColumns(home.table())
+                                .foreignKeys()
+                                .size()
+                        < references);
+    }
+
+    private void refuse(Rel rel, List<Value> number, Home flat, String wayOn) {
+        throw new Editor.Refusal(
+                "kept_elsewhere",
+                "%s has no such table, and would keep its rows under %s while that passes to another row; %s"
+                        .formatted(
+                                plan.peerName(plan.atlas.numbers.peersOfTables().get(flat.table())),
+                                rel.table.describe(Ints.asList(name(rel)), number),
+                                wayOn));
+    }
+}
