@@ -91,6 +91,8 @@ final class Draft {
     boolean isActedOn;
     /** See {@link #leavesOthers}. */
     boolean goesWithAParentThatLeaves;
+    /** See {@link FlatChildren#noteFollowers}. */
+    boolean takesGatheredAlong;
 
     Draft(Rel rel, Value[] values) {
         this.rel = rel;
@@ -138,17 +140,6 @@ final class Draft {
                 && cascaded.get(column)
                 && !chosen.get(column)
                 && !base.winner(column).namesItsParent();
-    }
-
-    /** Whether all that is one with an own row was gathered from children that came after it. Those are its own, and take its new name. */
-    boolean hasOnlyGainedChildren() {
-        return base != null
-                && base.own() instanceof Image.Piece own
-                && !base.isShared()
-                && base.parts().stream()
-                        .allMatch(part -> part.equals(own)
-                                || !part.life().isLive()
-                                || part.life().since().isAfter(own.life().birth()));
     }
 
     /** Whether it is another peer's row that an edit has given a new key, which hides it and enters another. */

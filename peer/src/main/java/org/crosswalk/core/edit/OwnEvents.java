@@ -212,7 +212,7 @@ final class OwnEvents {
         if (own == null && draft.rel.naming() instanceof int[] naming && draft.hasTyped(naming)) {
             renameOtherEntries(draft.rel, base, cells);
         }
-        if (own != null && draft.isParting() && (draft.isRecognised || draft.hasOnlyGainedChildren())) {
+        if (own != null && draft.isParting() && (draft.isRecognised || draft.takesGatheredAlong)) {
             correctOtherNames(draft, base, met);
         }
     }

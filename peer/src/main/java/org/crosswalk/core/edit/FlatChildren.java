@@ -18,13 +18,25 @@ import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Value;
 
-/**
- * Refuses to pass a number from one entered row to another within a transaction, if a peer without their table has entered a child of either. That child
- * goes on gathering its parent under the old number for some hops, and a peer with ids would take that for the number's new owner.
- */
-record FlatSwaps(Plan plan, Rows rows, Constraints constraints, Tables shown) {
-    void requireNone(List<Draft> drafts) {
-        List<Draft> renamed = drafts.stream().filter(FlatSwaps::isRenamed).toList();
+/** New numbers for rows whose children were entered at a peer without their table. Such a child gathers its parent under the old number until it has heard. */
+record FlatChildren(Plan plan, Rows rows, Constraints constraints, Tables shown) {
+    /** An own row takes along those that have come since it was entered. Without a way back they would go on naming the old number, and so stay. */
+    void noteFollowers(Draft parent) {
+        parent.takesGatheredAlong = parent.isParting()
+                && isRenamed(parent)
+                && parent.base instanceof Image row
+                && row.own() instanceof Image.Piece own
+                && !row.isShared()
+                && row.parts().stream()
+                        .allMatch(part -> part.equals(own)
+                                || !part.life().isLive()
+                                || part.life().since().isAfter(own.life().birth()))
+                && homesOfFlatChildren(row).findAny().isPresent();
+    }
+
+    /** Refuses to pass a number from one entered row to another while such a child gathers it. A peer with ids would take that for the new owner. */
+    void requireNoSwap(List<Draft> drafts) {
+        List<Draft> renamed = drafts.stream().filter(FlatChildren::isRenamed).toList();
         Map<List<Object>, Draft> formerOwners = new HashMap<>();
         renamed.forEach(row ->
                 formerOwners.put(List.of(row.rel, requireNonNull(row.base).at(name(row.rel))), row));
