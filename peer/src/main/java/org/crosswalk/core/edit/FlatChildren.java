@@ -88,9 +88,15 @@ record FlatChildren(Plan plan, Rows rows, Constraints constraints, Tables shown)
                 .anyMatch(table -> plan.atlas.knows(table) && plan.atlas.naming(table) != null);
     }
 
+    /** A child notes its parent once it has been pinned to that one's id. It still gathers it then. */
     private Stream<Home> homesOfFlatChildren(Image parent) {
+        boolean isAlsoGathered = parent.witnesses().stream()
+                .anyMatch(witness -> !witness.statement().isEntry());
         return constraints.of(parent.rel()).children().stream()
-                .flatMap(reference -> children(parent, reference).flatMap(child -> flatHomes(child, reference)));
+                .flatMap(reference -> children(parent, reference)
+                        .filter(child -> isAlsoGathered
+                                || !child.winner(reference.child().columns()[0]).namesItsParent()))
+                .flatMap(this::flatHomes);
     }
 
     private Stream<Image> children(Image parent, Reference reference) {
@@ -100,12 +106,11 @@ record FlatChildren(Plan plan, Rows rows, Constraints constraints, Tables shown)
                 : Stream.empty();
     }
 
-    /** The tables with fewer foreign keys in which it was entered without a parent to note, and to which a mapping leads back. */
-    private Stream<Home> flatHomes(Image child, Reference reference) {
+    /** The tables with fewer foreign keys in which it was entered, and to which a mapping leads back. */
+    private Stream<Home> flatHomes(Image child) {
         int references = child.rel().table.foreignKeys().size();
         return child.witnesses().stream()
-                .filter(witness -> !witness.statement().isOwn()
-                        && !child.winner(reference.child().columns()[0]).namesItsParent())
+                .filter(witness -> !witness.statement().isOwn())
                 .flatMap(witness -> witness.claim().homes().stream()
                         .filter(home -> home.canMove()
                                 && plan.atlas.isTableOf(witness.claim().root().origin(), home.table())))

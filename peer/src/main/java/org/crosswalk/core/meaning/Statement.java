@@ -56,7 +56,7 @@ public record Statement(long source, Claim said, Claim claim, Stamps members) {
     }
 
     /** Whether it is an insert of this very row or a copy of one, and not gathered from other rows. */
-    boolean isEntry() {
+    public boolean isEntry() {
         return claim.latest().isSome()
                 && claim.birth().isSome()
                 && claim.exists()
