@@ -124,14 +124,29 @@ public final class TakenKeys {
         if (corrected.isEmpty() || !asked.add(mover.birth)) {
             return false;
         }
-        List<Value> key = new ArrayList<>(stored);
-        corrected.forEach((column, value) -> key.set(rel.keyPlace[column], value));
-        List<Value> wanted = List.copyOf(key);
+        List<Value> wanted = with(stored, corrected);
         return Lives.asWritten(world.state(rel, wanted), rel).stream()
                 .anyMatch(other -> areTwoOfOnePeer(mover.statements, other.statements)
                         && (isStoredHere(other)
                                 ? CorrectedKey.of(rel, other).isEmpty() || isKeptBack(wanted, other)
-                                : hasComeFirst(other.statements.getFirst().claim(), mover)));
+                                : hasComeFirst(other.statements.getFirst().claim(), mover)
+                                        && !leaves(
+                                                wanted,
+                                                other.statements.getFirst().claim())));
+    }
+
+    private List<Value> with(List<Value> stored, Map<Integer, Value> corrected) {
+        List<Value> key = new ArrayList<>(stored);
+        corrected.forEach((column, value) -> key.set(rel.keyPlace[column], value));
+        return List.copyOf(key);
+    }
+
+    /** Whether a row that shows under a corrected key has got another where it is stored, as in a swap. */
+    private boolean leaves(List<Value> key, Claim shown) {
+        List<Value> stored = shown.homes().getFirst().key();
+        return Lives.asWritten(world.state(rel, stored), rel).stream()
+                .filter(row -> row.births.has(shown.birth()))
+                .anyMatch(row -> !with(stored, CorrectedKey.of(rel, row)).equals(key) && !isKeptBack(stored, row));
     }
 
     /** Of two rows that corrections give one key. */
