@@ -43,6 +43,9 @@ final class Draft {
     /** The columns that an edit itself has changed, whatever cascades did afterwards. */
     final BitSet chosen = new BitSet();
 
+    /** The columns that were set to NULL before the row left other entries. That is for those too. */
+    final BitSet clearedAsOne = new BitSet();
+
     final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
     /** Of a new row: see {@link PassedKeys#toNote}. */
     Stamps enteredFor = Stamps.NONE;

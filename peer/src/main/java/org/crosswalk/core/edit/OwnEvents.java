@@ -195,7 +195,7 @@ final class OwnEvents {
             }
         }
         for (Image.Piece part : editedParts(base)) {
-            edit(draft.rel, part, cells, draft.leavesOthers() ? Claim.STAYS_HERE : 0);
+            edit(draft.rel, part, cells, draft.leavesOthers() && draft.clearedAsOne.isEmpty() ? Claim.STAYS_HERE : 0);
         }
         if (own != null && showsWhereItNoLongerIs(base, own)) {
             edit(draft.rel, base.parts().getFirst(), cells);
@@ -489,8 +489,10 @@ final class OwnEvents {
         }
         // Those who accept a NULL hear of it by the matches that the row had under its old key.
         Cell[] typed = new Cell[cleared.length];
-        draft.typed.stream().forEach(c -> typed[c] = cleared[c]);
-        if (Arrays.stream(typed).anyMatch(Objects::nonNull) && !draft.leavesOthers()) {
+        draft.typed.stream()
+                .filter(c -> draft.clearedAsOne.get(c) || !draft.leavesOthers())
+                .forEach(c -> typed[c] = cleared[c]);
+        if (Arrays.stream(typed).anyMatch(Objects::nonNull)) {
             editedParts(base).forEach(part -> edit(draft.rel, part, typed));
         }
     }
