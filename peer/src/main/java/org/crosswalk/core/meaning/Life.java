@@ -144,6 +144,15 @@ public final class Life {
         return part;
     }
 
+    /** Whether an edit names it. Once an own entry has gone, a correction under its key is for another peer's entry, wherever that is by then. */
+    boolean isNamedBy(Mark mark) {
+        return births.has(mark.birth())
+                && !(isDead
+                        && mark.cell().isCorrection()
+                        && mark.stamp().isAfter(left)
+                        && statements.stream().allMatch(own -> own.isOwn() && own.claim().birth().origin() != mark.birth().origin()));
+    }
+
     /** The first own support, and the entries of other peers. */
     List<Statement> entriesBesideOwn() {
         Statement own = statements.stream().filter(Statement::isOwn).findFirst().orElseThrow();
