@@ -168,8 +168,23 @@ final class Draft {
                         : isMoved()
                                 && (goesWithAParentThatLeaves
                                         || Arrays.stream(rel.key).anyMatch(chosen::get)
-                                        || isRespelledAlone()))
+                                        || isRespelledAlone()
+                                        || (!rel.isParent && isFollowedByOtherEntries())))
                 && base.isShared();
+    }
+
+    /** Whether it only follows its parents to new numbers, as the entries that have noted those do by themselves. Each then keeps its own values. */
+    private boolean isFollowedByOtherEntries() {
+        Image row = requireNonNull(base);
+        return Arrays.stream(rel.key)
+                .filter(typed::get)
+                .allMatch(column -> cascaded.get(column)
+                        && !respelled.get(column)
+                        && rel.followsByItself(column)
+                        && row.witnesses().stream()
+                                .map(other -> other.claim().support().parents())
+                                .allMatch(noted -> !noted.isEmpty()
+                                        && noted.get(rel.keyPlace[column]).size() > 0));
     }
 
     /** Whether it only follows its parents to new ids. The entries that spell those by name do so by themselves. */

@@ -150,7 +150,10 @@ public final class Life {
                 && !(isDead
                         && mark.cell().isCorrection()
                         && mark.stamp().isAfter(left)
-                        && statements.stream().allMatch(own -> own.isOwn() && own.claim().birth().origin() != mark.birth().origin()));
+                        && statements.stream()
+                                .allMatch(own -> own.isOwn()
+                                        && own.claim().birth().origin()
+                                                != mark.birth().origin()));
     }
 
     /** The first own support, and the entries of other peers. */

@@ -215,8 +215,12 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
     private boolean isFor(Mark mark, Tau entry) {
         Tau first = came(mark.birth()).equals(Tau.NEVER) ? mark.birth().txn() : came(mark.birth());
         Tau saw = mark.cell().saw();
-        if (inputs.stream().map(Statement::claim).anyMatch(claim -> claim.exists() && claim.birth().equals(entry)
-                && claim.is(Claim.MOVED) && claim.support().needs().last().isAfter(mark.stamp()))) {
+        if (inputs.stream()
+                .map(Statement::claim)
+                .anyMatch(claim -> claim.exists()
+                        && claim.birth().equals(entry)
+                        && claim.is(Claim.MOVED)
+                        && claim.support().needs().last().isAfter(mark.stamp()))) {
             // It has been given this key again since.
             return false;
         }
