@@ -52,13 +52,43 @@ For a student who is only gathered and has her number as her primary key, a cure
 But it made her name a correction on each exam, its undo was refused once the office's edits followed her, and through a relay with a table of students it never came to rest and lost that relay's note. So that edit is refused where anything leads back.
 With an id and a `UNIQUE` number it was a correction already, and now also gets home by way of a relay.
 
+## A second pass
+
+Shrunk failures of `LEDGER --with SHARED` were read with every row's events at every peer, which took a minute each. Most had one of three causes.
+
+| cause | how it showed | cure |
+|---|---|---|
+| An edit names one birth, and means the row | A correction went back with the entry that had left first, in a swap. An edit of the entry that had stayed went with the own one. A new number reached an older entry that its author had never seen | Marks pass to those that stay (`Parting.forThoseThatStay`). An own ghost answers to no later correction for another peer's birth (`Life.isNamedBy`), so `StrayEdits` finds its row |
+| Entries with ids are stored apart | A laptop's campus writes an edit in each, and both kept it. The ghost of one took the other's correction for undone. A reference was read from the merged row, and moved the other campus's exam | The copy is undone in the one that leaves (`Parting.speak`). No tombstone is sent for a mark that stands elsewhere. Each entry is read by itself |
+| The editor treated a shared row as one own row | A NULL beside a new number cleared the entry that stayed. A cascade hid the other entry of an exam, or stored its grade as the own one | A cascade ends only the own entry if the others follow by themselves. A NULL is for both only if it was typed before they parted |
+
+Refusing a new number for a shared row was weighed again and dropped again. Over half of the shrunk histories have an entry or an edit that the renamer cannot have seen.
+
+`rights` seed 900074 was no parting at all. A laptop's second number was taken, and `TakenKeys` put her back under the key that she was stored under, which her home had given to another student. She now keeps the number that she had last.
+
+| wrong first form | what happened |
+|---|---|
+| A kept-back row was given its earlier number, and nothing else changed | In a swap of corrected numbers each is kept back for a round by the other. That had been harmless under the stored keys, and now they chased each other until neither showed. No kept test saw it; a fresh seed did |
+| A NULL in a transaction that parts was always the own entry's | That is wrong if it comes first. Fresh seeds again, played on the earlier commit to tell old from new |
+| The shared edit was dropped when the row is merged | That needs the past, and readers have only the present |
+
+### Exams of a campus without a table of students
+
+`LEDGER`'s flat campus has a table of students, so a throwaway generator wrote 336 scenarios: keys or ids at home and host, three ways to connect the flat campus, either peer renumbering, and once, twice, with an undo, a swap or an outage.
+
+- A host passed on what it had gathered as a support, which kept her at home under the old number. The entry's return carries it now (`NamedParent.onlyRepeatsAnEntry`), but for values that are only repeated: those came back as copies and flipped.
+- The first cascade noted her birth, so each peer was left to follow the second by itself. A peer without the table cannot. A cascade now notes nothing on a child that had no note.
+- An own row with an id left such exams under the old number. It takes them along if they came after it and a mapping leads back. Without those two conditions four scenarios failed, which expect a placeholder under the old code.
+- With ids a swap in one transaction gave each student the other's name, since the exams gather their students under the old numbers for two more hops. `FlatChildren` refuses it, and a used number at a host with ids. That is 30 of the 336, of which about 12 would have ended right. All pass one number at a time, at her home.
+- In 4 the undo of a number is refused. Typing the old number works.
+
 ## What is left
 
-The 400 seeds from 20000 fail 4 now, with the other changes to new numbers of the same day. Of 250 fresh seeds that all have two entries, 15 failed before the last of these fixes, which mended 7 of their shrunk histories.
+Seeds are those of `LEDGER --with SHARED`.
 
-- On a triangle with ids, a third peer's correction can stay with the entry that leaves too, since it comes round.
-- A laptop has its campus's entry and another's under two ids, so its own note shows under both numbers once they part. If it renumbers its own entry offline, the other's is missing there until it is back.
-- A campus with ids that renumbers a visitor for itself, and gets her exams from a third campus by a mapping that names her, has a nameless second student under the old number (`LEDGER --with EXAMS_HOME`).
-- A campus without a table of students enters an exam, and a campus that does not get it back by itself renumbers her. The exam keeps her under the old number too.
-- `simulate --only 780016` disagrees with the oracle of holds. The exam shows under the course that its author chose, but notes the birth of an entry that has left, which a gathered row has kept.
+- A third peer's correction stays on an own row with an id that parts offline, until that peer is back (41077, 41467, 30589).
+- With a flat campus that has entered her too, a name or a third peer's number can stay with the wrong entry (41032, 41096, 41360).
+- A number from a third peer, then an entrant's own and its undo, leaves an exam under the first number (41226). On a diamond, two relays' numbers give one row where there should be two (30584), and an undo can end in a hold (30142).
+- A NULL that hid the other campus's grade stops hiding it when a third peer renumbers the student (30425). The undo of an accepted NULL brings back only the own value (30539).
+- An offline flat exam for a number that has passed on is held at home, but mappings read its name, so its campus shows that on the new owner's exams. The gathered claim could carry the noted parent, and be dropped where another has the number. That changes what the commonest mapping sends, and does not help a home with ids, so it was not built.
 - A laptop of format 11 that renumbers a visitor logs a delete and an insert. Its campus's regrade of her exam is then listed as orphaned. One of format 14 keeps the regrade. Both were tried by hand, on real peers.
