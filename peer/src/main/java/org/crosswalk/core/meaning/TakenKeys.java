@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -96,18 +95,28 @@ public final class TakenKeys {
     }
 
     private boolean isKeptBack(List<Value> stored, Life mover) {
-        Map<Integer, Value> corrected = CorrectedKey.of(rel, mover);
-        if (corrected.isEmpty() || !asked.add(mover.birth)) {
+        if (CorrectedKey.of(rel, mover).isEmpty() || !asked.add(mover.birth)) {
             return false;
         }
-        List<Value> key = new ArrayList<>(stored);
-        corrected.forEach((column, value) -> key.set(rel.keyPlace[column], value));
-        List<Value> wanted = List.copyOf(key);
+        List<Value> wanted = wanted(stored, mover);
         return Lives.asWritten(world.state(rel, wanted), rel).stream()
                 .anyMatch(other -> areTwoOfOnePeer(mover.statements, other.statements)
                         && (isStoredHere(other)
                                 ? CorrectedKey.of(rel, other).isEmpty() || isKeptBack(wanted, other)
-                                : hasComeFirst(other.statements.getFirst().claim(), mover)));
+                                : staysAt(wanted, other) && hasComeFirst(other.statements.getFirst().claim(), mover)));
+    }
+
+    /** A row leaves a corrected key only a round after it has got another where it is stored. */
+    private boolean staysAt(List<Value> key, Life shown) {
+        List<Value> stored = shown.statements.getFirst().claim().homes().getFirst().key();
+        return Lives.asWritten(world.state(rel, stored), rel).stream()
+                .anyMatch(life -> life.births.has(shown.birth) && (wanted(stored, life).equals(key) || isKeptBack(stored, life)));
+    }
+
+    private List<Value> wanted(List<Value> stored, Life life) {
+        List<Value> key = new ArrayList<>(stored);
+        CorrectedKey.of(rel, life).forEach((column, value) -> key.set(rel.keyPlace[column], value));
+        return List.copyOf(key);
     }
 
     /** Of two rows that corrections give one key. */
