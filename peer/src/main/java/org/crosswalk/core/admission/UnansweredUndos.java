@@ -99,7 +99,8 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
                                 null,
                                 Integer.MAX_VALUE)
                         .stream()
-                        .filter(former -> !former.id.equals(row.id) && showsUndo(former, echo.author()))
+                        .filter(former -> !former.id.equals(row.id) || CorrectedKey.isShownBy(moved.claim()))
+                        .filter(former -> showsUndo(former, echo.author()))
                         .forEach(former -> gaps.add(new Gap(former, echo.author(), moved.source(), column)));
             }
         });
