@@ -175,7 +175,16 @@ final class Merge {
         return names.stream().allMatch(name -> name.route().isCopy)
                 && names.stream()
                         .anyMatch(name -> name.verb() == Cell.Verb.CORRECTION
-                                && name.author().origin() == rel.peer);
+                                ? name.author().origin() == rel.peer
+                                : isOnlyKeptAsAKey(rel, name));
+    }
+
+    /** A relay that has the name as its key gives it as inserted once the correction has gone, until the row's home has answered. */
+    private static boolean isOnlyKeptAsAKey(Rel rel, Cell name) {
+        return name.isInsert()
+                && name.author().origin() != rel.peer
+                && name.needs().last().isAfter(name.age())
+                && name.needs().last().origin() == rel.peer;
     }
 
     /** The last that they gave of their own accord, or null. */
