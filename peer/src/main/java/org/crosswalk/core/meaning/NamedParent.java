@@ -41,7 +41,9 @@ final class NamedParent {
         List<Value> values = nameIn(match, parent, access);
         List<Image> rows = tables.find(access, values);
         if (!rows.isEmpty()) {
-            return rows.getFirst().support().support().taint().isEmpty();
+            int children = match.rows()[parent.atom()].rel().id;
+            return rows.getFirst().support().support().taint().isEmpty()
+                    && !rows.getFirst().witnesses().stream().allMatch(support -> isEchoOf(children, support));
         }
         // A row is not found under UNIQUE values that it has given up.
         return !access.isKey()
@@ -49,6 +51,32 @@ final class NamedParent {
                         .findFirst()
                         .filter(ghost -> !ghost.life().isHidden)
                         .isPresent();
+    }
+
+    /** Whether it was gathered elsewhere from the rows of this table. It would end if they stopped stating their parent. */
+    private static boolean isEchoOf(int children, Image.Witness support) {
+        return !support.statement().isEntry() && support.claim().route().has(children);
+    }
+
+    /** The hidden parent that a head states in its place, as a home. What comes back of it is then for that row, and brings no other. */
+    static List<Home> hidden(Derivation child) {
+        Tables tables = child.tables();
+        return !isCovered(child.speaker(), child.target())
+                ? List.of()
+                : child.target().covers.stream()
+                        .flatMap(cover -> cover.unread().stream())
+                        .distinct()
+                        .flatMap(parent -> {
+                            Access access = access(tables, parent);
+                            List<Value> name = nameIn(child.match(), parent, access);
+                            return (access.isKey() ? tables.ghosts(access.rel(), name) : List.<Image.Piece>of())
+                                    .stream()
+                                            .limit(1)
+                                            .filter(ghost -> ghost.life().isHidden)
+                                            .map(ghost ->
+                                                    new Home(access.rel().id, ghost.life().birth, ghost.key(), false));
+                        })
+                        .toList();
     }
 
     private static Access access(Tables tables, Cover.Parent parent) {
@@ -89,6 +117,30 @@ final class NamedParent {
             }
         }
         return null;
+    }
+
+    /**
+     * Whether a support is only gathered from children, and its row has been entered at the target or beyond. The entry's return then carries its values.
+     * As a support it would keep the row there under a name that it has given up, also while the children are yet to follow.
+     */
+    static boolean onlyRepeatsAnEntry(Tables tables, Target target, Image row, Image.Witness witness) {
+        if (!row.rel().isParent
+                || !target.canMove
+                || witness.statement().isEntry()
+                || Derivation.hasBeenThere(target, witness)) {
+            return false;
+        }
+        Life life = witness.part().life();
+        return life.statements.stream().noneMatch(Statement::isEntry)
+                ? Home.in(life.homes, target.table) instanceof Home home
+                        && home.canMove()
+                        && new Names(tables, row.rel())
+                                .withBirth(life.birth)
+                                .anyMatch(heir ->
+                                        heir.life().isMoved() && heir.life().isEntered())
+                : life.statements.stream()
+                        .anyMatch(entry -> entry.isEntry()
+                                && Derivation.hasBeenThere(target, new Image.Witness(witness.part(), entry)));
     }
 
     /** If possible, one that the child was written for. */
