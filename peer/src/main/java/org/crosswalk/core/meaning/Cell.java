@@ -168,6 +168,11 @@ public record Cell(
         return new Cell(content, kind, verb, author, other.age, causes, needs, taint, route, saw, seen, parents, null);
     }
 
+    Cell asGivenBy(Stamps edits) {
+        return new Cell(
+                content, kind, verb, author, edits.last(), causes, edits, taint, route, saw, seen, parents, null);
+    }
+
     /** Its value, as that of no edit. */
     Cell asDefault() {
         return new Cell(
