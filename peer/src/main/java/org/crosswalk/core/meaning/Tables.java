@@ -261,8 +261,7 @@ public final class Tables {
     }
 
     /** What has become of a row of another moment: it is live, or a ghost, or forgotten, which gives null. */
-    @Nullable
-    Image current(Image row) {
+    public @Nullable Image current(Image row) {
         Image.Piece part = row.parts().getFirst();
         for (Life life : world.state(row.rel(), part.key()).lives(row.rel())) {
             if (life.birth.equals(part.life().birth)) {
