@@ -133,7 +133,7 @@ final class Merge {
                 i = -1;
             }
         }
-        if (parts.size() > 1 && rel.isName(column) && typed.isEmpty() && areEchoesOfUndone(rel, cells)) {
+        if (parts.size() > 1 && rel.isName(column) && typed.isEmpty() && areEchoesOfUndone(rel, parts, cells)) {
             hear(rel, nameBefore(parts, column), cells);
         }
         if (typed.size() == 1 && cells.isEmpty()) {
@@ -171,20 +171,21 @@ final class Merge {
     }
 
     /** Whether a name that this peer has given and taken back is all that its sources say, until they hear of that. */
-    private static boolean areEchoesOfUndone(Rel rel, List<Cell> names) {
+    private static boolean areEchoesOfUndone(Rel rel, List<Image.Piece> parts, List<Cell> names) {
         return names.stream().allMatch(name -> name.route().isCopy)
                 && names.stream()
                         .anyMatch(name -> name.verb() == Cell.Verb.CORRECTION
                                 ? name.author().origin() == rel.peer
-                                : isOnlyKeptAsAKey(rel, name));
+                                : isOnlyKeptAsAKey(rel, parts, name));
     }
 
     /** A relay that has the name as its key gives it as inserted once the correction has gone, until the row's home has answered. */
-    private static boolean isOnlyKeptAsAKey(Rel rel, Cell name) {
+    private static boolean isOnlyKeptAsAKey(Rel rel, List<Image.Piece> parts, Cell name) {
+        Tau given = name.needs().last();
         return name.isInsert()
                 && name.author().origin() != rel.peer
-                && name.needs().last().isAfter(name.age())
-                && name.needs().last().origin() == rel.peer;
+                && given.origin() == rel.peer
+                && parts.stream().anyMatch(former -> former.life().left.equals(given) && !former.life().isDeleted);
     }
 
     /** The last that they gave of their own accord, or null. */
