@@ -216,7 +216,8 @@ final class StaleRows {
         if (change.count < 0 || change.kind == State.END) {
             return;
         }
-        if (SetbackFinder.deletesBefore(target, change).findAny().isPresent()) {
+        if (change.head != Plan.SCOUT
+                && SetbackFinder.deletesBefore(target, change).findAny().isPresent()) {
             passed.add(row(REVIVED, (int) losingSupport(change)));
         }
         if (change.kind == State.START && change.body.exists() && mayHaveHadOther(target, change.body.birth())) {
