@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.model.value.Tau;
@@ -189,9 +190,30 @@ record Derivation(
                         && (other.part().equals(witness.part()) || said.namesItsParent()))
                 .map(other -> other.part().life().birthOf(other.statement()))
                 .toList();
+        bringers = bringers.isEmpty() ? correctedEntries(name, column) : bringers;
         return !bringers.isEmpty()
                 && !bringers.contains(life.birthOf(witness.statement()))
                 && (name.namesItsParent() || !(witness.claim().is(Claim.MOVED) && life.since.equals(name.age())));
+    }
+
+    /** The entries for which a key has been returned, or typed here before this one came. An undone swap has two under one key until home has heard. */
+    private List<Tau> correctedEntries(Cell key, int column) {
+        Image row = row(target.anchor);
+        if (row.rel().keyPlace[column] < 0
+                || !row.rel().isParent
+                || !witness.claim().is(Claim.MOVED)
+                || !key.age().isBefore(witness.part().life().since)) {
+            return List.of();
+        }
+        return row.parts().stream()
+                .map(Image.Piece::life)
+                .flatMap(life -> Stream.concat(
+                        life.patches.stream(),
+                        life.marks.stream().map(mark -> mark.asClaim(row.rel().width, Tau.NONE))))
+                .filter(edit ->
+                        edit.cell(column) instanceof Cell said && said.age().equals(key.age()))
+                .map(Claim::birth)
+                .toList();
     }
 
     /** A name that several peers have entered needs none of them in particular. */
