@@ -95,6 +95,7 @@ final class Merge {
         }
         if (cells.size() > 1) {
             OutdatedCopies.drop(rel, witnesses, column, cells);
+            OutdatedCopies.dropUndoneMoves(rel, witnesses, column, cells);
         }
         hear(rel, filler, cells);
         for (int p = 0; p < parts.size(); p++) {

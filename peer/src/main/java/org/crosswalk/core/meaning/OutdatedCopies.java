@@ -26,6 +26,23 @@ final class OutdatedCopies {
         }
     }
 
+    /** The undo of a move brings back an older insert. Its parent would lose to the one that copies on longer routes still have. */
+    static void dropUndoneMoves(Rel rel, List<Image.Witness> supports, int column, List<Cell> values) {
+        for (Image.Witness back : rel.isReference[column] && rel.isName(column) ? supports : List.<Image.Witness>of()) {
+            Claim first = back.claim();
+            for (Image.Witness copy :
+                    first.is(Claim.MOVED) && first.cell(column) != null ? supports : List.<Image.Witness>of()) {
+                if (Sameness.isCopyOf(copy.claim(), first.birth())
+                        && first.root().isBefore(copy.claim().root())
+                        && back.part().life().since.isAfter(copy.part().life().since)
+                        && copy.claim().cell(column) instanceof Cell parent
+                        && parent.isInsert()) {
+                    values.remove(parent.before(null));
+                }
+            }
+        }
+    }
+
     private static void drop(Rel rel, Cell update, Claim copy, int column, List<Cell> values) {
         int author = update.author().origin();
         for (Cell old = copy.cell(column); old != null; old = old.next()) {
