@@ -34,10 +34,6 @@ final class FormerKeys {
         return rel.keyPlace[mark.column()] >= 0 && mark.cell().verb() == Cell.Verb.CORRECTION;
     }
 
-    static boolean isOwnNewNumber(Cell key) {
-        return key.verb() == Cell.Verb.CORRECTION && key.route().size() == 1;
-    }
-
     private static Stream<Mark> lateReturns(Rel rel, Life life) {
         return life.patches.stream()
                 .flatMap(patch -> Arrays.stream(rel.key)
