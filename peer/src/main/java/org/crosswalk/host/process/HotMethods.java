@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import jdk.jfr.Recording;
@@ -79,6 +80,10 @@ final class HotMethods {
 
     private static String lineOf(RecordedMethod method) {
         return method.getType().getName() + " " + method.getName() + " " + method.getDescriptor();
+    }
+
+    static List<Executable> find(List<String> lines) {
+        return lines.stream().flatMap(line -> find(line).stream()).toList();
     }
 
     /** Empty for a method of a class that the rehearsal made at run time. */

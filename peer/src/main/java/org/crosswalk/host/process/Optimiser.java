@@ -56,7 +56,6 @@ final class Optimiser {
     /** It does nothing in a JVM that takes no requests. */
     private void start() {
         if (Compilers.takeRequests()) {
-            Compilers.handBack();
             ClassCache.inUse()
                     .ifPresent(cache ->
                             Thread.ofPlatform().name("optimiser").daemon().start(() -> run(cache)));
@@ -73,11 +72,12 @@ final class Optimiser {
                 Thread.sleep(Duration.ofSeconds(1));
             }
             List<String> lines = Files.readAllLines(HotMethods.listOf(cache));
+            // From here on the JVM counts the calls of what it compiles by itself, and optimises that whatever the load.
+            awaitTurn();
+            Compilers.handBack();
             for (List<String> some : Lists.partition(lines, PROFILES_AT_ONCE)) {
                 awaitTurn();
-                Compilers.loadProfiles(some.stream()
-                        .flatMap(line -> HotMethods.find(line).stream())
-                        .toList());
+                Compilers.loadProfiles(HotMethods.find(some));
             }
             freeReplacedCode();
             for (String line : lines) {

@@ -47,9 +47,6 @@ public final class Starter {
     private final Network network;
     private final Path folder;
 
-    /** More JVMs than cores would all start slowly, and the links between them would time out. */
-    private final Semaphore slots = new Semaphore(Math.max(2, CORES));
-
     public Starter(Path networkFolder, Network network, Path dataFolder) throws IOException {
         if (Files.isRegularFile(dataFolder)) {
             throw new IOException(dataFolder + " is a file, not a folder");
@@ -90,10 +87,11 @@ public final class Starter {
                 new Shares(network, Maps.toMap(together, name -> RocksStore.storedBytes(folder.resolve(name))), CORES);
         try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
             lock.lock();
+            Semaphore slots = new Semaphore(shares.startedAtOnce());
             CountDownLatch unprepared = new CountDownLatch(Set.copyOf(peers).size());
             return StatusSurvey.each(peers.stream().sorted(shares.order()).toList(), name -> {
                 try {
-                    return start(new Background(folder, name), shares, shared, unprepared);
+                    return start(new Background(folder, name), shares, shared, slots, unprepared);
                 } catch (IOException e) {
                     return new Result.Failed(String.valueOf(e.getMessage()));
                 }
@@ -102,7 +100,7 @@ public final class Starter {
     }
 
     /** The peers of a crowd open together. Otherwise the first ones, catching up, would leave the others no time to start. */
-    private Result start(Background peer, Shares shares, List<String> shared, CountDownLatch unprepared)
+    private Result start(Background peer, Shares shares, List<String> shared, Semaphore slots, CountDownLatch unprepared)
             throws IOException, InterruptedException {
         PeerClient client;
         long logged;
