@@ -1,6 +1,7 @@
 package org.crosswalk.host.http;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.crosswalk.host.json.Json;
 import org.crosswalk.model.api.Edit;
@@ -11,11 +12,15 @@ import org.crosswalk.model.network.Peer;
 public final class Bodies {
     private Bodies() {}
 
-    public static List<Edit> editsOf(byte[] commit, Peer peer) throws IOException {
-        return CommitBody.read(commit, peer).edits();
+    public static List<Edit> edits(byte[] commit, Peer peer) {
+        try {
+            return CommitBody.read(commit, peer).edits();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    public static byte[] eventOf(Step step) {
+    public static byte[] event(Step step) {
         return Json.bytes(out -> ReportsInJson.event(out, step.transactions(), step.changes()));
     }
 }

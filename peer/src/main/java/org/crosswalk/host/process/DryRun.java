@@ -94,10 +94,10 @@ final class DryRun {
         return new Result(run.committed, run.refused, run.changesShown);
     }
 
-    private void submit(String line) throws IOException {
+    private void submit(String line) {
         String[] words = line.split(" ", 2);
         requireNonNull(engines.get(words[0]))
-                .submit(nowMs, "at " + nowMs, Bodies.editsOf(words[1].getBytes(UTF_8), network.peer(words[0])));
+                .submit(nowMs, "at " + nowMs, Bodies.edits(words[1].getBytes(UTF_8), network.peer(words[0])));
         due.add(words[0]);
     }
 
@@ -121,7 +121,7 @@ final class DryRun {
     private void carryOut(String name, Ready ready) {
         ready.steps().forEach(step -> {
             changesShown += step.size();
-            var _ = Bodies.eventOf(step);
+            var _ = Bodies.event(step);
         });
         for (Ready.Answer answer : ready.answers()) {
             committed += answer.outcome() instanceof Outcome.Committed ? 1 : 0;

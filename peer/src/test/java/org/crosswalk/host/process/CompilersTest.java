@@ -29,7 +29,7 @@ class CompilersTest {
         Process child = new ProcessBuilder(command).redirectErrorStream(true).start();
         try {
             assertThat(new String(child.getInputStream().readAllBytes(), UTF_8).lines())
-                    .containsExactly("at the start: 1", "under load: 1", "on request: 4");
+                    .containsExactly("never called: 1", "at the start: 1", "under load: 1", "on request: 4");
         } finally {
             child.destroyForcibly();
         }
@@ -40,6 +40,10 @@ class CompilersTest {
 
         static void work(int number) {
             sum += 31L * number + sum % 7;
+        }
+
+        static void rest() {
+            sum = 0;
         }
 
         private static void workHard() {
@@ -53,6 +57,9 @@ class CompilersTest {
             Executable work =
                     HotMethods.find(Child.class.getName() + " work (I)V").orElseThrow();
             WhiteBox jvm = new WhiteBox();
+            List<Executable> missing = HotMethods.find(List.of(Child.class.getName() + " rest ()V"));
+            Compilers.compileMissing(missing);
+            System.out.println("never called: " + jvm.getMethodCompilationLevel0(missing.getFirst(), false));
             while (jvm.getMethodCompilationLevel0(work, false) == 0) {
                 workHard();
             }
