@@ -114,22 +114,34 @@ final class LongTurns implements AutoCloseable {
 
     /** Names the part of the turn by the first method that the engine or its driver has called, and adds the store's if it is in one. */
     static String place(StackTraceElement[] innermostFirst) {
-        String part = "Driver";
-        String store = "";
+        StackTraceElement part = null;
+        StackTraceElement store = null;
         for (StackTraceElement frame : innermostFirst) {
-            String type = frame.getClassName().replaceFirst("\\$.*", "");
-            String method = type.substring(type.lastIndexOf('.') + 1) + "."
-                    + frame.getMethodName().replaceFirst("^lambda\\$(\\w+)\\$.*", "$1");
+            String type = outerClass(frame);
             if (type.equals(Driver.class.getName())) {
                 break;
             } else if (type.equals(RocksStore.class.getName())) {
-                store = method;
+                store = frame;
             }
             if (type.startsWith("org.crosswalk.") && !type.endsWith("Engine")) {
-                part = method;
+                part = frame;
             }
         }
-        return store.isEmpty() || store.equals(part) ? part : part + "/" + store;
+        String place = part == null ? "Driver" : nameOf(part);
+        return store == null || nameOf(store).equals(place) ? place : place + "/" + nameOf(store);
+    }
+
+    /** No pattern is used here: on a full machine all peers have long turns, and each look has many frames. */
+    private static String outerClass(StackTraceElement frame) {
+        int end = frame.getClassName().indexOf('$');
+        return end < 0 ? frame.getClassName() : frame.getClassName().substring(0, end);
+    }
+
+    private static String nameOf(StackTraceElement frame) {
+        String type = outerClass(frame);
+        String method = frame.getMethodName();
+        return type.substring(type.lastIndexOf('.') + 1) + "."
+                + (method.startsWith("lambda$") ? method.split("\\$", -1)[1] : method);
     }
 
     private long collectedMs() {

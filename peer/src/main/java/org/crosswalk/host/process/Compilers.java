@@ -20,10 +20,13 @@ import jdk.test.whitebox.WhiteBox;
 final class Compilers {
     static final List<String> OPTIONS = List.of(
             "-XX:+WhiteBoxAPI",
-            // Both are switched on in takeOver. The JVM would warn of each method that WhiteBox leaves out.
+            // It is switched on in takeOver. The JVM would warn of each method that WhiteBox leaves out.
             "-XX:-DisplayVMOutput",
+            // The JVM's own rule misses hundreds of the hottest methods, and queues the others faster than it can sort them.
             "-XX:-AOTCompileEagerly",
             "-XX:-SegmentedCodeCache",
+            // A method is found by reflection, which would keep all methods of its class in the heap for half an hour.
+            "-XX:SoftRefLRUPolicyMSPerMB=0",
             // Code that bets on the rehearsal's cases would be thrown away at the next peak, by all peers at once.
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
@@ -65,7 +68,6 @@ final class Compilers {
         WhiteBox jvm = new WhiteBox();
         jvm.setIntxVMFlag(HIGHEST_LEVEL, PLAIN);
         jvm.setBooleanVMFlag("DisplayVMOutput", true);
-        jvm.setBooleanVMFlag("AOTCompileEagerly", true);
     }
 
     /**

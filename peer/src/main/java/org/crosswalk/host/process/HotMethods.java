@@ -9,9 +9,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordedMethod;
@@ -38,6 +41,11 @@ final class HotMethods {
         return Path.of(cache + ".methods");
     }
 
+    /** The same methods, and after them all others that were called often enough to be compiled at all. */
+    static Path longListOf(Path cache) {
+        return Path.of(cache + ".compiled");
+    }
+
     /** For the rehearsal's JVM, which writes the file as it ends. */
     static void startRecording(Path file) throws IOException {
         Recording recording = new Recording();
@@ -51,10 +59,12 @@ final class HotMethods {
     static void list(Path recording, Path cache) throws IOException {
         Map<String, Duration> costs = new LinkedHashMap<>();
         Map<String, Integer> samples = new HashMap<>();
+        Set<String> compiled = new LinkedHashSet<>();
         try (RecordingFile events = new RecordingFile(recording)) {
             while (events.hasMoreEvents()) {
                 RecordedEvent event = events.readEvent();
                 if (event.getEventType().getName().equals(COMPILATION)) {
+                    compiled.add(lineOf(event.getValue("method")));
                     if (event.getInt("compileLevel") == Compilers.OPTIMISED && !event.getBoolean("isOsr")) {
                         costs.put(
                                 lineOf(event.getValue("method")),
@@ -68,14 +78,17 @@ final class HotMethods {
                 }
             }
         }
-        Files.write(
-                listOf(cache),
-                costs.entrySet().stream()
-                        .sorted(Comparator.comparingDouble(
-                                cost -> cost.getValue().toNanos() / (samples.getOrDefault(cost.getKey(), 0) + UNSEEN)))
-                        .map(Map.Entry::getKey)
-                        .filter(line -> !line.startsWith(RECORDER))
-                        .toList());
+        List<String> hot = costs.entrySet().stream()
+                .sorted(Comparator.comparingDouble(
+                        cost -> cost.getValue().toNanos() / (samples.getOrDefault(cost.getKey(), 0) + UNSEEN)))
+                .map(Map.Entry::getKey)
+                .toList();
+        write(listOf(cache), hot.stream());
+        write(longListOf(cache), Stream.concat(hot.stream(), compiled.stream()).distinct());
+    }
+
+    private static void write(Path file, Stream<String> lines) throws IOException {
+        Files.write(file, lines.filter(line -> !line.startsWith(RECORDER)).toList());
     }
 
     private static String lineOf(RecordedMethod method) {

@@ -52,6 +52,17 @@ class SharesTest {
     }
 
     @Test
+    void onlyTheLargestTenthMayGrowTheirYoungHeaps() {
+        stored.put("p7", 900 * MIB);
+        Shares shares = shares();
+
+        assertThat(stored.keySet().stream()
+                        .filter(peer -> !shares.options(peer, WITH_A_CACHE).contains("-XX:MaxNewSize=48m")))
+                .hasSize(PEERS / 10)
+                .contains("p7", "p1");
+    }
+
+    @Test
     void withoutACacheOnlyTheHubHasBothCompilers() {
         Shares shares = shares();
 
