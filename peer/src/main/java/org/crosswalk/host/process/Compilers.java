@@ -22,7 +22,8 @@ final class Compilers {
             "-XX:+WhiteBoxAPI",
             // It is switched on in takeOver. The JVM would warn of each method that WhiteBox leaves out.
             "-XX:-DisplayVMOutput",
-            // The JVM's own rule misses hundreds of the hottest methods, and queues the others faster than it can sort them.
+            // The JVM's own rule misses hundreds of the hottest methods, and queues the others faster than it can sort
+            // them.
             "-XX:-AOTCompileEagerly",
             "-XX:-SegmentedCodeCache",
             // A method is found by reflection, which would keep all methods of its class in the heap for half an hour.

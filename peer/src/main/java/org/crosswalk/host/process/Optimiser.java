@@ -72,7 +72,8 @@ final class Optimiser {
                 Thread.sleep(Duration.ofSeconds(1));
             }
             List<String> lines = Files.readAllLines(HotMethods.listOf(cache));
-            // From here on the JVM counts the calls of what it compiles by itself, and optimises that whatever the load.
+            // From here on the JVM counts the calls of what it compiles by itself, and optimises that whatever the
+            // load.
             awaitTurn();
             Compilers.handBack();
             for (List<String> some : Lists.partition(lines, PROFILES_AT_ONCE)) {

@@ -100,7 +100,8 @@ public final class Starter {
     }
 
     /** The peers of a crowd open together. Otherwise the first ones, catching up, would leave the others no time to start. */
-    private Result start(Background peer, Shares shares, List<String> shared, Semaphore slots, CountDownLatch unprepared)
+    private Result start(
+            Background peer, Shares shares, List<String> shared, Semaphore slots, CountDownLatch unprepared)
             throws IOException, InterruptedException {
         PeerClient client;
         long logged;
