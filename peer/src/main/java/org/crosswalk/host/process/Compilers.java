@@ -20,10 +20,14 @@ import jdk.test.whitebox.WhiteBox;
 final class Compilers {
     static final List<String> OPTIONS = List.of(
             "-XX:+WhiteBoxAPI",
-            // Both are switched on in takeOver. The JVM would warn of each method that WhiteBox leaves out.
+            // It is switched on in takeOver. The JVM would warn of each method that WhiteBox leaves out.
             "-XX:-DisplayVMOutput",
+            // The JVM's own rule misses hundreds of the hottest methods, and queues the others faster than it can sort
+            // them.
             "-XX:-AOTCompileEagerly",
             "-XX:-SegmentedCodeCache",
+            // A method is found by reflection, which would keep all methods of its class in the heap for half an hour.
+            "-XX:SoftRefLRUPolicyMSPerMB=0",
             // Code that bets on the rehearsal's cases would be thrown away at the next peak, by all peers at once.
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
@@ -33,6 +37,7 @@ final class Compilers {
     private static final int KNOWN_JAVA = 25;
 
     private static final String HIGHEST_LEVEL = "TieredStopAtLevel";
+    private static final int INTERPRETED = 0;
     private static final int PLAIN = 1;
     private static final int COUNTING = 2;
     static final int OPTIMISED = 4;
@@ -64,7 +69,6 @@ final class Compilers {
         WhiteBox jvm = new WhiteBox();
         jvm.setIntxVMFlag(HIGHEST_LEVEL, PLAIN);
         jvm.setBooleanVMFlag("DisplayVMOutput", true);
-        jvm.setBooleanVMFlag("AOTCompileEagerly", true);
     }
 
     /**
@@ -83,6 +87,16 @@ final class Compilers {
         List<Executable> plain = methods.stream().filter(Compilers::isPlain).toList();
         compile(plain, COUNTING);
         compile(plain, PLAIN);
+    }
+
+    /** Gives plain code to those of the methods that have none. */
+    static void compileMissing(List<Executable> methods) throws InterruptedException {
+        WhiteBox jvm = new WhiteBox();
+        compile(
+                methods.stream()
+                        .filter(method -> jvm.getMethodCompilationLevel0(method, false) == INTERPRETED)
+                        .toList(),
+                PLAIN);
     }
 
     /** Returns when the compiler has finished, or has declined. A method that is not plain is left to the JVM's own rules. */
