@@ -127,14 +127,18 @@ public final class TakenKeys {
                 .anyMatch(other -> areTwoOfOnePeer(mover.statements, other.statements)
                         && (isStoredHere(other)
                                 ? CorrectedKey.of(rel, other).isEmpty() || isKeptBack(wanted, other)
-                                : staysAt(wanted, other) && hasComeFirst(other.statements.getFirst().claim(), mover)));
+                                : staysAt(wanted, other)
+                                        && hasComeFirst(
+                                                other.statements.getFirst().claim(), mover)));
     }
 
     /** A row leaves a corrected key only a round after it has got another where it is stored. */
     private boolean staysAt(List<Value> key, Life shown) {
-        List<Value> stored = shown.statements.getFirst().claim().homes().getFirst().key();
+        List<Value> stored =
+                shown.statements.getFirst().claim().homes().getFirst().key();
         return Lives.asWritten(world.state(rel, stored), rel).stream()
-                .anyMatch(life -> life.births.has(shown.birth) && (wanted(stored, life).equals(key) || isKeptBack(stored, life)));
+                .anyMatch(life ->
+                        life.births.has(shown.birth) && (wanted(stored, life).equals(key) || isKeptBack(stored, life)));
     }
 
     private List<Value> wanted(List<Value> stored, Life life) {
