@@ -63,7 +63,7 @@ A correction that crosses the end of a visit, and a grade that goes back when th
 
 | what shows | cause | what would cure it |
 |---|---|---|
-| A recovered peer hides a wave that it had shown (`faults --virtual 1 --offices --peers 6 --rate 2 --at-once 3 --seed 830006`, at 36fcd570) | The wave was stuck when it showed. Its note probably went to neighbours that had just been cut off | Only [staying at 503](third-first-read.md) for every older wave |
+| A recovered peer hides a wave that it had shown (`faults --virtual 1 --offices --peers 6 --rate 2 --at-once 3 --seed 830006`, at 36fcd570) | The wave was its laptop's, and it had sealed and shown that while offline, so no note had left. It now waits 20 s for such a wave before its first read, which is enough for that seed. After that it lists the wave, and names the absent peer (`2-what-only-a-lost-disk-had-shown-*`). It used to name two connected ones | Only [staying at 503](third-first-read.md) for every older wave |
 | An exam gives its course other credits at an absent campus (`WaitingTest`) | See [the trials](bugs/stuck-exam-changes-its-course.md). A sender can vouch only for the exams that it has seen. A tag of the value would let a reader compare, but a value of so few is found by trying them, against promise 1 | Waiting at every peer that has had the course, which held 31% for nothing |
 | A peer that has had nothing of an origin does not list a large outage (`OpenWaitsTest`) | See [the options](what-a-wait-may-be.md). A sample of the notices would do only for mappings without guards | Flood each stuck subject's tag once, with its origin and head, and let a peer with an open guard ask for the page. It needs measuring among 300 peers |
 | A laptop keeps a late echo of an undone transaction hidden (`serial --only 5592 --edits 60 --changes 6`) | The echo needs the undo, which is never sealed. Probably that has sent no message, and so the campus never hears that it was launched | A laptop could say how far it has launched without a message |
