@@ -25,14 +25,14 @@ record Foundlings(Reading reading) {
         return has(child, reference, false);
     }
 
-    /** A child that stays with its author's own entry, when two entries of its parent part, need not be held. It still may be. */
+    /** A child that stays with its author's own entry, when two entries of its parent part, need not be held. Nor need another peer's that is one with the number-giver's own. They still may be. */
     boolean hasArguableOne() {
         return reading.shown().now().rows().stream()
                 .anyMatch(
                         row -> row.rel().table.foreignKeys().stream().anyMatch(reference -> has(row, reference, true)));
     }
 
-    private boolean has(Image child, Table.ForeignKey reference, boolean evenIfParted) {
+    private boolean has(Image child, Table.ForeignKey reference, boolean evenIfArguable) {
         Function<Snapshot, Optional<Image>> holder = tables -> holder(tables, child, reference);
         if (!(holder.apply(reading.shown().now()).orElse(null) instanceof Image parent)) {
             return false;
@@ -54,7 +54,7 @@ record Foundlings(Reading reading) {
                     : others.stream()
                             .filter(other -> births(other).anyMatch(noted::has))
                             .reduce((_, later) -> later)
-                            .or(() -> whenWritten.filter(_ -> evenIfParted || !hasParted(parent, insert.claim())))
+                            .or(() -> whenWritten.filter(_ -> evenIfArguable || !hasParted(parent, insert.claim())))
                             .orElse(null);
             if (meant == null || areOne(meant, parent)) {
                 continue;
@@ -66,6 +66,7 @@ record Foundlings(Reading reading) {
                     births(meant).anyMatch(noted::has) && insert.claim().root().origin() != taken.origin();
             if ((isTakers
                             && !insert.claim().root().isAfter(taken)
+                            && (evenIfArguable || insert.claim().root().origin() == taken.origin())
                             && isEntered(meant)
                             && isEntered(parent)
                             && !isKept(child, taken))
