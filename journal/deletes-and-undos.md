@@ -81,10 +81,9 @@ So we take it for a fault of that compiler. A program of ten lines with the same
 
 ## Not cured
 
-Three entries of this list have since been [traced and cured](holds-that-were-missing.md).
+Four entries of this list have since been [closed](holds-that-were-missing.md).
 
 - **A NULL and a delete of one row in one transaction** are only a delete, so the correction stays at home. Apart, the NULL takes it back.
 - **Deleting an own row with an id** only withdraws the id if another campus has entered her too, even where that accepts the delete.
-- **What a mapping within the peer makes of a course whose first exam is held** is missing if it gathers, or if the course is merged (`2-a-join-keeps-a-course-whose-first-exam-is-held`). The held transaction's events there are counts, changes and ends, and `LocalCopies` can show only starts. Running those mappings again on what readers see remains the only whole cure.
 - **An exam that has followed its course into an own one** falls back to its stored code when the renamed entry is deleted, and the delete is held (`one-database --judge TWINS --seed 5074`).
 - **An undone regrade shows again while its author is offline,** if its echo had come with a new key of the exam and the author then renumbers the student (`one-database --judge LEDGER --seed 20011`).

@@ -11,6 +11,7 @@ For each we printed what the sequential run told the peer, decided from the cont
 | 3039 | the engine | The echo of an own undo brought a held exam under another key. That row had no held event, only an altered one, so nobody looked for followers there | Altered events count | `a-regrade-of-a-held-exam-that-an-own-undo-has-moved` |
 | 3020 | both | A child that merges into another and changes no value was never tested. The oracle read only the winner's parent | Both test each insert | `a-returning-exam-joins-one-of-its-codes-next-owner` |
 | 910076 | the oracle | It applied the rule for a number-giver's own children to a later insert, and judged a parent under her first name | | `a-late-exam-joins-*`, `a-renumbered-student-is-entered-again-*` |
+| 920595 | the oracle | It demanded that rule's hold for another peer's exam too, where the transaction that replaces the student keeps her exams. It now only allows it | | `a-student-who-keeps-her-exams-is-replaced-under-anothers` |
 | 910425, at first | the oracle | It found a held value in the end of a row | | `the-delete-of-a-held-exam-brings-no-value` |
 
 Three seeds had two causes each. A shrunk case that passes says nothing of its seed, which must be played again.
@@ -50,7 +51,20 @@ The refused new id had a cause of its own. A student whom another campus enters 
 
 No test had been kept. Of 192 generated triangles, three failed: the course is entered at the campus with ids, and its exam at the flat one. A row with a new key is logged as an insert, and so was a value typed with it. Only an update replaces what a flat exam says of its own course. It is now logged as one.
 
+## What the peer's own mappings make of a held exam's course
+
+They read the course once, when its first exam comes, so all that they make of it is that transaction's. If it is held and a second exam shows the course, `LocalCopies` shows the plain copies. What was gathered, joined by an invented id or changed stayed missing.
+
+| option | why not, or what came of it |
+|---|---|
+| Run those mappings again on what readers see | The only whole cure, and a second engine |
+| Show counts, changes and ends as `LocalCopies` shows starts | On paper. Readers count hidden matches by transaction, so a later end would bring a replaced row back, and the gap would only be narrower |
+| Hold the next exam wherever such a mapping reads the course | An own course whose first foreign exam is bad would hold all its others, though nothing of it had changed |
+| **Hold it if the held one has changed the course, and more than copies may have been made of that** (`Premise.hasMoreThanCopies`) | Chosen. It is a needless hold in place of a wrong answer, at peers with such mappings alone |
+
 ## Not cured
 
+- **A flat campus merges a student into her duplicate's number, and then gives hers to another.** The host's own exam passes to him, and the oracle does not object: it looks like an exam that is moved to an existing course.
+- **A host gives a visitor a number after her visit has ended unheard, and home gives that to a student whom no mapped value tells from her** (`simulate --only 920428`). The host's exam shows under that one.
 - **An exam for a student who was renumbered and then deleted at her home** can arrive there under her first number, and join that number's next owner (`simulate --only 910589`). A deleted own row leaves no ghost to compare with.
 - **An exam that gives its course other credits** while a campus is away: [the trials](bugs/stuck-exam-changes-its-course.md) still stand.

@@ -20,6 +20,7 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Premise;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
@@ -121,6 +122,9 @@ record Followers(Reading reading) {
                                         && input.body().member().isNone())
                                 || followsANewNumber(input)))) {
             return Optional.of("repeats an entered row under a key that only a hold keeps");
+        }
+        if (inputs.stream().anyMatch(input -> input.isCounted() && supports(input) && needsWhatAHeldOneMade(input))) {
+            return Optional.of("repeats a row of which the peer's own mappings have made more for a held one");
         }
         for (Input input : Iterables.filter(inputs, each -> !each.isCounted())) {
             String row = input.item().rel().table.name()
@@ -250,6 +254,19 @@ record Followers(Reading reading) {
                                                         support.claim().birth().isNone()
                                                                 && support.members()
                                                                         .has(heir.birth()))));
+    }
+
+    private boolean needsWhatAHeldOneMade(Input repeat) {
+        Premise row = new Premise(repeat.item().rel(), repeat.item().key());
+        return row.rel().isReadHere
+                && !repeat.body().needs(Tau.NONE).any(reading::isHeld)
+                && reading.whole()
+                        .inputs()
+                        .filter(first -> first.item().equals(repeat.item()) && first.isCounted() && supports(first))
+                        .map(first -> first.tau().txn())
+                        .filter(txn -> txn.isBefore(repeat.tau().txn()) && reading.isHeld(txn))
+                        .anyMatch(txn -> row.hasMoreThanCopies(
+                                reading.plan(), reading.whole().now(), txn));
     }
 
     private static boolean supports(Input input) {

@@ -47,6 +47,10 @@ public final class Rel {
 
     /** The tables of this peer that mappings make of it alone, and on no cycle. Their rows remember their homes in it. */
     public final BitSet copies = new BitSet();
+    /** A mapping within this peer reads it. */
+    public boolean isReadHere;
+    /** One that does not read its children gathers its rows, or takes them round a cycle. */
+    boolean isGatheredHere;
 
     public final List<Access> accesses = new ArrayList<>();
     public final Access byKey;

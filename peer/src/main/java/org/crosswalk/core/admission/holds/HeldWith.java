@@ -16,6 +16,7 @@ import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.PassedKeys;
+import org.crosswalk.core.meaning.Premise;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
@@ -57,6 +58,11 @@ final class HeldWith {
                         .filter(txn -> txn.origin() != self)
                         .limit(1)
                         .forEach(found::add);
+            } else if (found.isEmpty() && heldBringer(row, event, rows, visibility) instanceof Tau held) {
+                shownMatches(row, event, rows.batch, visibility)
+                        .filter(txn -> txn.origin() != self && txn.isAfter(held))
+                        .limit(1)
+                        .forEach(found::add);
             }
         });
         row.events.stream()
@@ -85,6 +91,22 @@ final class HeldWith {
                 .anyMatch(ghost -> ghost.births().has(visible.birth())
                         && PassedKeys.hasGoneWithItsMembers(
                                 row.rel, ghost, rows.present().before(before)));
+    }
+
+    /** A held transaction that has brought this gathered row, if what the peer's own mappings make of that cannot show without it. Else null. */
+    private static @Nullable Tau heldBringer(Row row, Event repeat, Rows rows, Visibility visibility) {
+        if (!repeat.counted || !isSupport(repeat) || !row.rel.isReadHere) {
+            return null;
+        }
+        Premise course = new Premise(row.rel, row.key);
+        return List.copyOf(row.events).stream()
+                .filter(first ->
+                        first.counted && isSupport(first) && first.tau.txn().isAfter(row.baseTau))
+                .filter(first -> visibility.hasHadItsTurn(first) && visibility.isHeld(first.txn))
+                .map(first -> first.txn)
+                .filter(txn -> course.hasMoreThanCopies(visibility.copies().plan(), rows.present(), txn))
+                .findFirst()
+                .orElse(null);
     }
 
     /** The transactions by whose matches a counted claim shows. */
