@@ -43,6 +43,9 @@ final class Draft {
     /** The columns that an edit itself has changed, whatever cascades did afterwards. */
     final BitSet chosen = new BitSet();
 
+    /** The columns that were set to NULL before the row left other entries. That is for those too. */
+    final BitSet clearedAsOne = new BitSet();
+
     final Map<Table.ForeignKey, Draft> parents = new HashMap<>();
     /** Of a new row: see {@link PassedKeys#toNote}. */
     Stamps enteredFor = Stamps.NONE;
@@ -91,6 +94,8 @@ final class Draft {
     boolean isActedOn;
     /** See {@link #leavesOthers}. */
     boolean goesWithAParentThatLeaves;
+    /** See {@link FlatChildren#noteFollowers}. */
+    boolean takesGatheredAlong;
 
     Draft(Rel rel, Value[] values) {
         this.rel = rel;
@@ -131,6 +136,15 @@ final class Draft {
                                 .equals(requireNonNull(base).life().birth()));
     }
 
+    /** Whether its author has noted no parent, and may have no such table. It would not hear of the next number if this cascade noted one. */
+    boolean followsOnlyByCascade(int column) {
+        return base != null
+                && base.own() == null
+                && cascaded.get(column)
+                && !chosen.get(column)
+                && !base.winner(column).namesItsParent();
+    }
+
     /** Whether it is another peer's row that an edit has given a new key, which hides it and enters another. */
     boolean isTakenOver() {
         return base != null && base.own() == null && isMoved() && !keepsItsAuthor();
@@ -154,8 +168,23 @@ final class Draft {
                         : isMoved()
                                 && (goesWithAParentThatLeaves
                                         || Arrays.stream(rel.key).anyMatch(chosen::get)
-                                        || isRespelledAlone()))
+                                        || isRespelledAlone()
+                                        || (!rel.isParent && isFollowedByOtherEntries())))
                 && base.isShared();
+    }
+
+    /** Whether it only follows its parents to new numbers, as the entries that have noted those do by themselves. Each then keeps its own values. */
+    private boolean isFollowedByOtherEntries() {
+        Image row = requireNonNull(base);
+        return Arrays.stream(rel.key)
+                .filter(typed::get)
+                .allMatch(column -> cascaded.get(column)
+                        && !respelled.get(column)
+                        && rel.followsByItself(column)
+                        && row.witnesses().stream()
+                                .map(other -> other.claim().support().parents())
+                                .allMatch(noted -> !noted.isEmpty()
+                                        && noted.get(rel.keyPlace[column]).size() > 0));
     }
 
     /** Whether it only follows its parents to new ids. The entries that spell those by name do so by themselves. */

@@ -92,6 +92,8 @@ final class OwnEvents {
         for (int c = 0; parents != null && !draft.isTakenOver() && !draft.isAdopted() && c < draft.rel.width; c++) {
             if (draft.followsByItself(c, parents[c])) {
                 draft.typed.clear(c);
+            } else if (draft.followsOnlyByCascade(c)) {
+                parents[c] = Stamps.NONE;
             }
         }
         if (draft.isDeleted && draft.rel.naming() == null) {
@@ -193,7 +195,7 @@ final class OwnEvents {
             }
         }
         for (Image.Piece part : editedParts(base)) {
-            edit(draft.rel, part, cells, draft.leavesOthers() ? Claim.STAYS_HERE : 0);
+            edit(draft.rel, part, cells, draft.leavesOthers() && draft.clearedAsOne.isEmpty() ? Claim.STAYS_HERE : 0);
         }
         if (own != null && showsWhereItNoLongerIs(base, own)) {
             edit(draft.rel, base.parts().getFirst(), cells);
@@ -210,7 +212,7 @@ final class OwnEvents {
         if (own == null && draft.rel.naming() instanceof int[] naming && draft.hasTyped(naming)) {
             renameOtherEntries(draft.rel, base, cells);
         }
-        if (own != null && draft.isRecognised && draft.isParting()) {
+        if (own != null && draft.isParting() && (draft.isRecognised || draft.takesGatheredAlong)) {
             correctOtherNames(draft, base, met);
         }
     }
@@ -487,8 +489,10 @@ final class OwnEvents {
         }
         // Those who accept a NULL hear of it by the matches that the row had under its old key.
         Cell[] typed = new Cell[cleared.length];
-        draft.typed.stream().forEach(c -> typed[c] = cleared[c]);
-        if (Arrays.stream(typed).anyMatch(Objects::nonNull) && !draft.leavesOthers()) {
+        draft.typed.stream()
+                .filter(c -> draft.clearedAsOne.get(c) || !draft.leavesOthers())
+                .forEach(c -> typed[c] = cleared[c]);
+        if (Arrays.stream(typed).anyMatch(Objects::nonNull)) {
             editedParts(base).forEach(part -> edit(draft.rel, part, typed));
         }
     }
