@@ -68,4 +68,5 @@ They read the course once, when its first exam comes, so all that they make of i
 - **A host gives a visitor a number after her visit has ended unheard, and home gives that to a student whom no mapped value tells from her** (`simulate --only 920428`). The host's exam shows under that one.
 - **An exam for a student who was renumbered and then deleted at her home** can arrive there under her first number, and join that number's next owner (`simulate --only 910589`). Probably the deleted own row leaves no ghost under that number to compare with.
 - **A table that is mapped to itself with two equalities that contradict each other** ends otherwise than the sequential run (`simulate --with self_mappings,many_to_one,checks,several_heads,invented_ids --without campuses,hot_rows --only 931322`). The runs part at a binding that is doubted. It is not traced.
+- **The delete of an own row leaves it there** in `simulate --only 940317`, where another with an invented key has become one with it. It is not traced.
 - **An exam that gives its course other credits** while a campus is away: [the trials](bugs/stuck-exam-changes-its-course.md) still stand.
