@@ -87,7 +87,7 @@ Refusing a new number for a shared row was weighed again and dropped again. Over
 Seeds are those of `LEDGER --with SHARED`.
 
 - A third peer's correction stays on an own row with an id that parts offline, until that peer is back (41077, 41467, 30589).
-- With a flat campus that has entered her too, a name or a third peer's number can stay with the wrong entry (41032, 41096, 41360).
+- With a flat campus that has entered her too, the name that it repeats on her exams can stay with the wrong entry (41032, 41096).
 - A number from a third peer, then an entrant's own and its undo, leaves an exam under the first number (41226). On a diamond, two relays' numbers give one row where there should be two (30584), and an undo can end in a hold (30142).
 - A NULL that hid the other campus's grade stops hiding it when a third peer renumbers the student (30425). The undo of an accepted NULL brings back only the own value (30539).
 - An offline flat exam for a number that has passed on is held at home, but mappings read its name, so its campus shows that on the new owner's exams. The gathered claim could carry the noted parent, and be dropped where another has the number. That changes what the commonest mapping sends, and does not help a home with ids, so it was not built.
