@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.PassedKeys;
 import org.crosswalk.core.meaning.Rel;
@@ -132,8 +133,16 @@ final class Draft {
                 && parent.hasAll(base.winner(column).parent())
                 && base.witnesses().stream()
                         .allMatch(other -> other.claim()
-                                .birth()
-                                .equals(requireNonNull(base).life().birth()));
+                                        .birth()
+                                        .equals(requireNonNull(base).life().birth())
+                                || hasNoted(other.claim(), column, parent));
+    }
+
+    private boolean hasNoted(Claim entry, int column, Stamps parent) {
+        return rel.keyPlace[column] < 0
+                && entry.cell(column) instanceof Cell reference
+                && reference.namesItsParent()
+                && parent.hasAll(reference.parent());
     }
 
     /** Whether its author has noted no parent, and may have no such table. It would not hear of the next number if this cascade noted one. */
