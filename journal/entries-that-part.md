@@ -62,7 +62,9 @@ Shrunk failures of `LEDGER --with SHARED` were read with every row's events at e
 | Entries with ids are stored apart | A laptop's campus writes an edit in each, and both kept it. The ghost of one took the other's correction for undone. A reference was read from the merged row, and moved the other campus's exam | The copy is undone in the one that leaves (`Parting.speak`). No tombstone is sent for a mark that stands elsewhere. Each entry is read by itself |
 | The editor treated a shared row as one own row | A NULL beside a new number cleared the entry that stayed. A cascade hid the other entry of an exam, or stored its grade as the own one | A cascade ends only the own entry if the others follow by themselves. A NULL is for both only if it was typed before they parted |
 
-Refusing a new number for a shared row was weighed again and dropped again. Over half of the shrunk histories have an entry or an edit that the renamer cannot have seen.
+Refusing a new number for a shared row was weighed again and dropped again. Several of the shrunk histories have an entry or an edit that the renamer cannot have seen, and the others are what the contract grants.
+
+The tail is long. Of the 300 seeds from 30000, whose failures were read, 14 failed before and 7 after the first cures. Of 400 fresh seeds from 53000, 13 failed before and 11 after. One of those 11 was another change's crash, and one was cured afterwards.
 
 `rights` seed 900074 was no parting at all. A laptop's second number was taken, and `TakenKeys` put her back under the key that she was stored under, which her home had given to another student. She now keeps the number that she had last.
 
@@ -79,16 +81,17 @@ Refusing a new number for a shared row was weighed again and dropped again. Over
 - A host passed on what it had gathered as a support, which kept her at home under the old number. The entry's return carries it now (`NamedParent.onlyRepeatsAnEntry`), but for values that are only repeated: those came back as copies and flipped.
 - The first cascade noted her birth, so each peer was left to follow the second by itself. A peer without the table cannot. A cascade now notes nothing on a child that had no note.
 - An own row with an id left such exams under the old number. It takes them along if they came after it and a mapping leads back. Without those two conditions four scenarios failed, which expect a placeholder under the old code.
-- With ids a swap in one transaction gave each student the other's name, since the exams gather their students under the old numbers for two more hops. `FlatChildren` refuses it, and a used number at a host with ids. That is 30 of the 336, of which about 12 would have ended right. All pass one number at a time, at her home.
+- With ids a swap in one transaction gave each student the other's name, since the exams gather their students under the old numbers for two more hops. `FlatChildren` refuses it, and a used number at a host with ids. That is 34 of the 336, some of which would have ended right. The swaps pass one number at a time at her home.
 - In 4 the undo of a number is refused. Typing the old number works.
 
 ## What is left
 
 Seeds are those of `LEDGER --with SHARED`.
 
-- A third peer's correction stays on an own row with an id that parts offline, until that peer is back (41077, 41467, 30589).
+- A third peer's correction stays on an own row with an id that parts offline, until that peer is back (41077, 41467, 53311).
 - With a flat campus that has entered her too, the name that it repeats on her exams can stay with the wrong entry (41032, 41096).
 - A number from a third peer, then an entrant's own and its undo, leaves an exam under the first number (41226). On a diamond, two relays' numbers give one row where there should be two (30584), and an undo can end in a hold (30142).
+- If a third peer has renumbered both entries and the older one's campus types the first number back, the other can go back too (53026, 53093). A transaction that renumbers the own entry and then deletes it deletes both where deletes are accepted, or is held (53002).
 - A NULL that hid the other campus's grade stops hiding it when a third peer renumbers the student (30425). The undo of an accepted NULL brings back only the own value (30539).
 - An offline flat exam for a number that has passed on is held at home, but mappings read its name, so its campus shows that on the new owner's exams. The gathered claim could carry the noted parent, and be dropped where another has the number. That changes what the commonest mapping sends, and does not help a home with ids, so it was not built.
 - A laptop of format 11 that renumbers a visitor logs a delete and an insert. Its campus's regrade of her exam is then listed as orphaned. One of format 14 keeps the regrade. Both were tried by hand, on real peers.

@@ -16,7 +16,7 @@ Building six commits at once, and playing the failing seeds on each, narrowed mo
 
 Both come with 4058c19a, which lets entries part. It also builds the refusal of numbers that cannot reach everybody, and with it `LEDGER` fails far fewer seeds, so it stays.
 
-- `rights --seed 900074 --seeds 1`: a regrade also lands on a second exam.
+- `rights --seed 900074 --seeds 1`: a regrade also lands on a second exam. It has [been cured](entries-that-part.md#a-second-pass) since.
 - `simulate --only 780016`: a hold is missing.
 
 ## A wrong turn
