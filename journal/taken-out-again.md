@@ -12,11 +12,11 @@ Building six commits at once, and playing the failing seeds on each, narrowed mo
 | `ScenarioHistoriesTest`: history lost an exam's entry under her old number | The patch by which a child follows a late number rewrites the child's own transaction, and `LossFinder` looked only for later ones | Cured | |
 | `RandomAdministrationTest`, seed 1, once | [Not traced](what-a-comparison-owes.md) | Long stops are drawn only on request, as at 7673e4d9 | An unshared value can pass to a newcomer |
 
-## Regressions that stay
+## Regressions that stayed at first
 
 Both come with 4058c19a, which lets entries part. It also builds the refusal of numbers that cannot reach everybody, and with it `LEDGER` fails far fewer seeds, so it stays.
 
-- `rights --seed 900074 --seeds 1`: a regrade also lands on a second exam.
+- `rights --seed 900074 --seeds 1`: a regrade also lands on a second exam. It has [been cured](entries-that-part.md#a-second-pass) since.
 - `simulate --only 780016`: a hold was missing. It has since been [cured](holds-that-were-missing.md).
 
 ## A wrong turn
