@@ -86,6 +86,8 @@ The last column includes other work of the same day, and a seed of `term` tells 
 
 ## What is left
 
+Most of this has been [cured since](numbers-given-over-numbers.md), and the seed of `nested_ids` did not flip after all.
+
 - A swap can lose an exam beyond a relay whose exams have ids (`IDENTITIES` 8656). Its copy follows a round late there, so the two exams are one for a hop. That came with 4058c19a.
 - A host that fills an id offline, after the visit has ended and before it hears of a new number and a second visit, finds that id listed as an orphan (`term` 2043). A row takes the id of its last visit only if that was filled by then, since any other id may be named by edits in earlier logs.
 - If the corrected number is taken, a regrade that its author typed under that number meanwhile is listed as an orphan. The exam has never had that key, and nothing has moved it.

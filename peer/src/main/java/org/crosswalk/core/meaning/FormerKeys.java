@@ -34,6 +34,14 @@ final class FormerKeys {
         return rel.keyPlace[mark.column()] >= 0 && mark.cell().verb() == Cell.Verb.CORRECTION;
     }
 
+    /** One that is undone does not count. */
+    static boolean hasItsKeyByAnOwnNumber(Image row) {
+        return row.parts().stream()
+                .flatMap(part -> part.life().marks.stream())
+                .anyMatch(mark -> isNewNumber(row.rel(), mark)
+                        && mark.cell().age().equals(row.winner(mark.column()).age()));
+    }
+
     private static Stream<Mark> lateReturns(Rel rel, Life life) {
         return life.patches.stream()
                 .flatMap(patch -> Arrays.stream(rel.key)
