@@ -43,7 +43,7 @@ public record Claim(
     /** It only says which UNIQUE values the placeholder in its key stands for. */
     static final int NAME = 4;
     /** Its source has left and is there only for a child, or rests on another insert than its birth. It does not end with that birth. */
-    static final int LINGERS = 8;
+    public static final int LINGERS = 8;
     /** In a change: it is of a patch, and so counts also without its start. */
     static final int OF_PATCH = 16;
     /** In an own delete: the row has only moved, so nothing is to be deleted elsewhere. */
@@ -71,6 +71,8 @@ public record Claim(
     public static final int STILL_SEEN = 2048;
     /** In an empty patch for a row that has left: it goes on under another key, where its late corrections count. */
     static final int GOES_ON = 65536;
+    /** In a support: a relay keeps it beyond the end of its visit, and hears no more of its row. See {@link KeptGuard}. */
+    static final int KEPT_COPY = 32768;
 
     /** The value of a support whose row inherits no children from one that its transaction ends. A transaction that keeps such children only replaces their parent. */
     public static final Value NEWCOMER = new Value.Text("n");
