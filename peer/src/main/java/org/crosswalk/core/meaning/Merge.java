@@ -227,7 +227,7 @@ final class Merge {
                                         .allMatch(now -> now.claim().cell(name.column()) instanceof Cell stated
                                                 && stated.isInsert()
                                                 && (stated.needs().size() == 0
-                                                        || stated.needs().last().isAtLeast(name.stamp()))
+                                                        || givenAt(stated, now).isAtLeast(name.stamp()))
                                                 && stated.value().isReal()
                                                 && !now.statement().isOwn()
                                                 && !stated.value().equals(followed.value())));
@@ -244,7 +244,15 @@ final class Merge {
                                 && stated.isInsert()
                                 && stated.value().isReal()
                                 && stated.age().isBefore(name.stamp())
-                                && stated.needs().last().isAfter(name.stamp()));
+                                && givenAt(stated, now).isAfter(name.stamp()));
+    }
+
+    /** The last edit that a name needs, but for a new id that has only taken it along. */
+    private static Tau givenAt(Cell name, Image.Witness support) {
+        Tau entered = support.claim().root();
+        return name.needs()
+                .only(need -> !need.equals(entered) || need.equals(name.age()))
+                .last();
     }
 
     /** A NULL under a key that the row has left is for the row that neighbours still have there, if there is one. */
