@@ -37,7 +37,6 @@ final class Compilers {
     private static final int KNOWN_JAVA = 25;
 
     private static final String HIGHEST_LEVEL = "TieredStopAtLevel";
-    private static final int INTERPRETED = 0;
     private static final int PLAIN = 1;
     private static final int COUNTING = 2;
     static final int OPTIMISED = 4;
@@ -89,12 +88,11 @@ final class Compilers {
         compile(plain, PLAIN);
     }
 
-    /** Gives plain code to those of the methods that have none. */
-    static void compileMissing(List<Executable> methods) throws InterruptedException {
-        WhiteBox jvm = new WhiteBox();
+    /** For methods that have no code yet, or code from before {@link #takeOver} that would go on counting. */
+    static void makePlain(List<Executable> methods) throws InterruptedException {
         compile(
                 methods.stream()
-                        .filter(method -> jvm.getMethodCompilationLevel0(method, false) == INTERPRETED)
+                        .filter(method -> !isPlain(method) && levelOf(method) != OPTIMISED)
                         .toList(),
                 PLAIN);
     }
@@ -107,7 +105,11 @@ final class Compilers {
     }
 
     private static boolean isPlain(Executable method) {
-        return new WhiteBox().getMethodCompilationLevel0(method, false) == PLAIN;
+        return levelOf(method) == PLAIN;
+    }
+
+    private static int levelOf(Executable method) {
+        return new WhiteBox().getMethodCompilationLevel0(method, false);
     }
 
     private static void compile(List<Executable> methods, int level) throws InterruptedException {

@@ -24,12 +24,13 @@ import org.crosswalk.core.store.Store;
 import org.crosswalk.host.archive.ArchiveReader;
 import org.crosswalk.host.archive.ArchiveWriter;
 import org.crosswalk.host.http.Bodies;
+import org.crosswalk.host.sql.translate.TranslatedQuery;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Network;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plays a few transactions on throw-away engines, with no disk and no socket. The JVM links each call of compiled code when it is first
+ * Plays a few transactions and queries on throw-away engines, with no disk and no socket. The JVM links each call of compiled code when it is first
  * made, and a crowd that does all that under its first load falls many seconds behind. See journal/the-first-seconds.md.
  */
 final class DryRun {
@@ -91,6 +92,10 @@ final class DryRun {
             engine.held(null, 1);
             engine.close();
         });
+        // The parser learns its grammar from the first queries, which all peers get in the same second.
+        for (RehearsedCampus campus : RehearsedNetwork.CAMPUSES) {
+            var _ = new TranslatedQuery(campus.transcript("any"), run.network.peer(campus.name()));
+        }
         return new Result(run.committed, run.refused, run.changesShown);
     }
 

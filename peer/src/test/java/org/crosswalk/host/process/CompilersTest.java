@@ -58,7 +58,7 @@ class CompilersTest {
                     HotMethods.find(Child.class.getName() + " work (I)V").orElseThrow();
             WhiteBox jvm = new WhiteBox();
             List<Executable> missing = HotMethods.find(List.of(Child.class.getName() + " rest ()V"));
-            Compilers.compileMissing(missing);
+            Compilers.makePlain(missing);
             System.out.println("never called: " + jvm.getMethodCompilationLevel0(missing.getFirst(), false));
             while (jvm.getMethodCompilationLevel0(work, false) == 0) {
                 workHard();
