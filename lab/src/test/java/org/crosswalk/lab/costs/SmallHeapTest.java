@@ -23,13 +23,10 @@ import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real peers, each with a heap that is smaller than the rows which one piece of its work touches. */
-@Execution(ExecutionMode.CONCURRENT)
 class SmallHeapTest {
     private static final int HEAP_MB = 256;
     private static final Duration PATIENCE = Duration.ofMinutes(5);
