@@ -28,6 +28,9 @@ final class KeptGuards {
     /** For those of the ends that have any. */
     private final Map<Row, RowsLetThrough> afterEnds = new LinkedHashMap<>(0);
 
+    /** For the guards that a later transaction had ended already: when that was. They are kept no longer. */
+    private final Map<Row, Tau> formerEnds = new LinkedHashMap<>(0);
+
     private final Map<Row, Update> updates = new LinkedHashMap<>(0);
 
     /** Before a wave's changes are applied. */
@@ -52,7 +55,7 @@ final class KeptGuards {
     }
 
     private void noteEnd(Change end) {
-        if (liveRow(end) instanceof Row row
+        if (rowToEnd(end) instanceof Row row
                 && !(ends.get(row) instanceof Change other && other.tau.isAtLeast(end.tau))) {
             ends.put(row, end);
             RowsLetThrough later =
@@ -71,6 +74,23 @@ final class KeptGuards {
                 updates.put(row, new Update(change.tau, row.stateAt(endOf(change.tau)), later));
             }
         }
+    }
+
+    private @Nullable Row rowToEnd(Change end) {
+        if (liveRow(end) instanceof Row live) {
+            return live;
+        }
+        Row row = core.rows.get(end.rel, core.plan.open(end.row));
+        Tau after = endOf(end.tau);
+        if (!row.rel.isGuardOnACycle || row.stateAt(after).live(row.rel) == null) {
+            return null;
+        }
+        row.events.stream()
+                .map(event -> event.tau)
+                .filter(tau -> tau.isAfter(after) && row.stateAt(tau).live(row.rel) == null)
+                .findFirst()
+                .ifPresent(gone -> formerEnds.put(row, gone));
+        return formerEnds.containsKey(row) ? row : null;
     }
 
     private @Nullable Row liveRow(Change change) {
@@ -99,12 +119,12 @@ final class KeptGuards {
         ends.keySet().removeIf(row -> !afterEnds.containsKey(row) && !(keepsACopy && row.rel.isGuardOnACycle));
         List<Change> changes = new ArrayList<>();
         Tau now = core.clock.forEdition();
-        ends.forEach((row, end) -> changes.addAll(keepRow(row, end, now)));
+        ends.forEach((row, end) -> changes.addAll(keepRow(row, end, formerEnds.getOrDefault(row, now))));
         updates.forEach((row, update) -> changes.addAll(keepValues(row, update, now)));
         return changes;
     }
 
-    private List<Change> keepRow(Row row, Change end, Tau now) {
+    private List<Change> keepRow(Row row, Change end, Tau until) {
         core.rows.reach(row, end.tau.txn());
         Tau gone = whenGone(row, end.tau);
         if (row.state().live(row.rel) == null
@@ -116,7 +136,7 @@ final class KeptGuards {
                         new Tables(core.plan, core.rows.present().before(endOf(gone))), row.rel, row.key, last)) {
             Claim kept = KeptGuard.of(row.rel, last);
             boolean isDeleted = end.kind == State.END && end.body.birth().isSome();
-            return Change.between(row, kept, gone, kept.ended(isDeleted), now);
+            return Change.between(row, kept, gone, kept.ended(isDeleted), until);
         }
         return List.of();
     }
