@@ -21,7 +21,10 @@ It used to keep a guard whenever some reader had a later birth. Now `RowsLetThro
 For a while a copy was then kept only for an enrolment that was the relay's own or was settled, and in the other cases the regrade left home and was listed as an orphan.
 
 **That limit only hid the cause.** Without it, 200 narrowed seeds passed, 497 among them, and we took that for a cure. A history that we then built on purpose gave the resit the regrade, and did so with a settled enrolment too.
-So a kept copy now ends when its origin enters another row under its key (`Claim.KEPT_COPY`, `4-a-regrade-of-a-struck-exam-that-a-relay-has-kept-*`). The limit is gone (`4-a-regrade-stays-*-still-on-its-way`, `-past-the-relay-*`).
+So a kept copy now ends when its origin enters another row under its key (`Claim.KEPT_COPY`, `4-a-regrade-of-a-struck-exam-that-a-relay-has-kept-*`). The limit is gone where an enrolment ends with the copy (`4-a-regrade-stays-*-still-on-its-way`, `-past-the-relay-*`).
+Taking it away everywhere was wrong once more: a late new number also ends copies, and a student was then there twice for good (`two-unseen-numbers-on-a-diamond-*`). So a relay that has no copy of the enrolment still lets such a regrade go, and its author lists it (`4-a-regrade-is-listed-if-*`).
+
+A guard was also kept only if it was still live. If the nearer of two visits had ended first, the relay had lost the other enrolment already, and its end took a regraded exam back (`term`, seed 16348, the one failure of 600 from 16000). It is now kept until that former end (`4-a-regrade-stays-when-two-visits-*`).
 
 | a guard with over 1,024 readers | result |
 |---|---|

@@ -46,6 +46,10 @@ final class KeptGuards {
                 noteUpdate(change);
             }
         }
+        // With no guard, it may be a new number that ends a copy. That is not kept for a route that is itself behind.
+        if (!afterEnds.isEmpty() && ends.keySet().stream().noneMatch(row -> row.rel.isGuardOnACycle)) {
+            afterEnds.values().removeIf(rows -> rows.lessUnsettled().isEmpty());
+        }
     }
 
     private static boolean endsAGuard(Change change) {

@@ -66,6 +66,13 @@ public final class RowsLetThrough {
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
+    /** Leaves out those that another peer's unsettled transaction has let through. */
+    public RowsLetThrough lessUnsettled() {
+        starts.removeIf(start -> start.saying.tau().origin() != replay.plan.self
+                && replay.rows.isUnsettled.test(start.saying.tau().txn()));
+        return this;
+    }
+
     public boolean isEmpty() {
         return starts.isEmpty() && !hasUnaskedReaders;
     }
