@@ -62,6 +62,8 @@ They read the course once, when its first exam comes, so all that they make of i
 | Hold the next exam wherever such a mapping reads the course | An own course whose first foreign exam is bad would hold all its others, though nothing of it had changed |
 | **Hold it if the held one has changed the course, and more than copies may have been made of that** (`Premise.hasMoreThanCopies`) | Chosen. It is a needless hold in place of a wrong answer, at peers with such mappings alone |
 
+Promise 2 lets the others go on, so this hold stays a bug, the lesser one. The oracle follows the engine here, and not the contract.
+
 ## Not cured
 
 - **A flat campus merges a student into her duplicate's number, and then gives hers to another.** The host's own exam passes to him, and the oracle does not object: it looks like an exam that is moved to an existing course.
