@@ -92,6 +92,7 @@ Seeds are those of `LEDGER --with SHARED`.
 - With a flat campus that has entered her too, the name that it repeats on her exams can stay with the wrong entry (41032, 41096).
 - A number from a third peer, then an entrant's own and its undo, leaves an exam under the first number (41226). On a diamond, two relays' numbers give one row where there should be two (30584), and an undo can end in a hold (30142).
 - If a third peer has renumbered both entries and the older one's campus types the first number back, the other can go back too (53026, 53093). A transaction that renumbers the own entry and then deletes it deletes both where deletes are accepted, or is held (53002).
+- Two campuses each renumber their student to one number. A third peer's next number can then leave her under both, and its undo can drop corrections from before (`rights --seed 820049`). That seed passed while a cascade was logged for an exam that names only one entry, which also sent such an exam to a code's former owner.
 - A NULL that hid the other campus's grade stops hiding it when a third peer renumbers the student (30425). The undo of an accepted NULL brings back only the own value (30539).
 - An offline flat exam for a number that has passed on is held at home, but mappings read its name, so its campus shows that on the new owner's exams. The gathered claim could carry the noted parent, and be dropped where another has the number. That changes what the commonest mapping sends, and does not help a home with ids, so it was not built.
 - A laptop of format 11 that renumbers a visitor logs a delete and an insert. Its campus's regrade of her exam is then listed as orphaned. One of format 14 keeps the regrade. Both were tried by hand, on real peers.
