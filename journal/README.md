@@ -101,6 +101,8 @@ Begin with [third-core](third-core.md).
 | [named-parents](named-parents.md), [when-two-rows-are-one](when-two-rows-are-one.md), [new-keys](new-keys.md) | who a row is, through corrected numbers and codes |
 | [identity-travels](identity-travels.md) | a reference names its parent, and a new number is an update |
 | [numbers-that-race](numbers-that-race.md) | new numbers beside other numbers, undos and holds |
+| [numbers-given-over-numbers](numbers-given-over-numbers.md) | swaps, undos and new numbers for a student whose number was corrected before |
+| [holds-that-were-missing](holds-that-were-missing.md) | where the simulator's oracle and the engine disagreed, and which was wrong |
 | [entries-that-part](entries-that-part.md) | a student whom two campuses have entered, and numbers that cannot reach everybody |
 | [taken-out-again](taken-out-again.md) | cures that broke other things, and their commits |
 | [deletes-and-undos](deletes-and-undos.md) | what deletes, NULLs and undos reach |
@@ -144,6 +146,8 @@ These decisions stand, though the older pages took their figures with an earlier
 | [full-size](full-size.md) | grading week at 50 million rows, and against earlier releases |
 | [where-the-time-goes](where-the-time-goes.md) | each phase at the full size beside its limit, and why the last peers were last |
 | [optimising-a-crowd](optimising-a-crowd.md) | optimised code for 300 JVMs, without a slow start |
+| [who-writes](who-writes.md) | whose bytes a crowd writes, and why the first run after a load was void |
+| [the-first-seconds](the-first-seconds.md) | what a peak costs straight after a start, and what a turn is worth |
 | [fourth-cost-of-a-row](fourth-cost-of-a-row.md) | fewer operations, less allocation and a compressed log |
 | [the-last-campus](the-last-campus.md) | why one small campus fell behind, and the highest load on separate machines |
 | [long-turns](long-turns.md) | where the time of a long turn goes |
