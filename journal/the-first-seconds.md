@@ -2,7 +2,7 @@
 
 **Problem.** A crowd that takes the peak straight after its start falls seconds behind at once. It has few cores to spare, so that backlog lasts half a minute, and 1% of ten minutes are only six seconds.
 
-**Outcome.** Each peer now compiles its code from a list, and runs it once in memory before it answers. That took the p99 of the first 15 s from 3.0 to 6.0 s down to 1.6 to 3.4 s, but for one run of 9.3 s. It costs a tenth more processor time at the start.
+**Outcome.** Each peer now compiles its code from a list, and runs it once in memory before it answers. With 75 peers the median p99 of the first 15 s fell from 4.0 to 2.1 s, though two runs of eleven were as bad as before, or worse. It costs a tenth more processor time at the start.
 **It does nothing for the minutes after that**: see [what a turn is worth](what-a-turn-is-worth.md).
 
 ## What the peers really ran
@@ -47,20 +47,32 @@
 | before | 5.4 to 6.5 | 510, 539, 759, 849, 1,041, 1,288 | 2.5, 3.0, 3.4, 4.7, 5.6, 6.0 |
 | as in the last table | 6.2, 6.6 | 194, 456 | 2.2, 2.6 |
 | a list of the 5,400 optimised methods alone | 5.4, 5.6 | 326, 409 | 2.7, 3.0 |
-| a list of all 9,500 | 5.9 to 7.2 | 157, 212, 271, 389, 476 | 1.8, 2.1, 2.1, 3.1, 3.4 |
-| **that, and the queries** | 5.7 to 6.8 | 162, 235, **3,263** | 1.6, 2.1, **9.3** |
+| a list of all 9,500 | 5.9 to 7.2 | 157, 194, 212, 271, 389, 476 | 1.8, 2.1, 2.1, 2.4, 3.1, 3.4 |
+| **that, and the queries** | 5.7 to 6.8 | 139, 162, 235, 492, **3,263** | 1.6, 1.8, 2.1, **5.6, 9.3** |
 
-That last run was void, and so was the next on the same peers. A row took 1,860 µs in it, against 1,250 in the other two. We suspect the host, and have not shown it. A third machine was void in both of its runs, and is left out.
+The run of 9.3 s was void, and so was the next on the same peers. A row took 1,860 µs in it, against 1,250 in good runs. Both bad runs were on one machine, and stayed bad after the first 15 s. We suspect its host, and have not shown it. A third machine was void in both of its runs, and is left out.
 The short list left twice as much to compile at the peak.
 
 **What failed.** Compiling a method after 16 calls and not 200 tripled the first compiler's time in the first 20 s, from 21 to 62 s of a core, and the p99 stayed as it was. The host took three cores in those runs, and both were void.
 
 **What is left.** Sockets, TLS, RocksDB and SQLite are not in the dry run. Some 240 methods of the JDK, which are compiled before the rehearsal records, keep code that counts. A peer has 10 MiB more after its start.
 
-## Memory: the load filled 32 GiB
+## On three machines
 
 The questions for separate machines were whether 100 peers on 8 cores still serve again within 90 s, and whether the full size holds with 40 ms between three such machines.
 
 The first load of 50 million rows there never ended. After five minutes **all three machines were out of memory**. A load gives every peer a backlog, each young heap grew with its old one, and a middling peer had 315 MiB.
 That build also kept the reflection of some 3,000 classes alive, which made the heaps larger still. Now only the largest tenth grow their young heaps, and reflection is dropped at the next full collection. The machines then had 25 to 26 GiB at most.
 With 75 peers and 5 million rows, once each, a load left 18.2 GiB against 19.6, and took 176 s against 172.
+
+The second load had that change, and not yet the queries of the dry run. Then all peers were killed and started again, and the machines got 40 ms there and back. They are virtual, with tunnels between them, and their hosts took up to 14% of a machine. Each line is one run, of seed 41027.
+
+| | measured | must |
+|---|---|---|
+| Loading 50 million rows, with no added distance | 1,120 s. Half of the campuses had entered theirs after 83 s, and nine in ten after 392 s | |
+| 100 peers answer again | **94, 99 and 106 s**, at 6.6 to 8.0 s of a core for each | 90 s |
+| 5,000 edits a second for 60 s, at once | **Void**: p50 45 s, slowest 81 s. About 4,000 a second were acknowledged, and 2 to 3% of the cores were idle. It drained in under half a minute | slowest 10 s |
+| then 3,000 a second for 45 s | **Void**: p50 5.3 s, p99 12.8 s, slowest 23 s, with 3 to 17% idle | |
+
+No query failed. The check of the rows was cut off at 50.9 of 51.4 million, and had printed no difference by then.
+**So both answers are no.** 24 such cores are too few for a peak that takes 27 quiet ones, and these runs therefore say nothing of what the distance costs. The older build was not started on these machines.
