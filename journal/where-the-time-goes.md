@@ -1,7 +1,7 @@
 # Where grading week's time goes
 
 **Problem.** Runs at the full size were void, and said only how late the edits were. `week` now says for each phase when half, nine in ten and all of the peers had finished, and what their threads did until then ([the method](../docs/development/benchmark.md#what-is-measured)).
-A machine in the tables below is one peer's process. All 300 and the driver share 32 quiet AMD EPYC cores and one disk. The network has 50 million rows, from seed 41027.
+A machine in the tables below is one peer's process. All 300 and the driver share 32 quiet AMD EPYC cores and one disk. The network has 50 million rows, from seed 41027 unless another is named.
 
 ## The limits, and how they are counted
 
@@ -73,13 +73,50 @@ All four runs are of 5,000 edits a second for 120 s. The fourth followed the thi
 
 Why the last are last now: the two largest campuses have the most work, and their one thread also waits for each of its syncs. The slowest edits of the second and third runs came with long turns in the first four seconds, which mostly queued for a core.
 
+## With fewer copies of old imports: 64615545
+
+We had blamed the first run on compactions. It was [copies of old imports](who-writes.md), which are no longer sent. This commit also has [a start that prepares more code](the-first-seconds.md), and that day's first cures of the core.
+The network is a new one, of seed 73819. Each run is of 5,000 edits a second, straight after a start. After the third none of 63,748,917 rows differed.
+
+| | start | load | first after the load, **600 s** | second, 120 s | third, 120 s |
+|---|---|---|---|---|---|
+| took; limit | 78 s; 3.4 s | 771 s; 150 s | 602 s; 600 s. **Void** | 122 s; 120 s | 123 s; 120 s |
+| half of the peers had finished | 76.2 s | 76 s | 601.8 s | 121.5 s | 122.5 s |
+| nine in ten | 77.4 s | 243 s | 602.0 s | 121.6 s | 122.8 s |
+| the last | 77.7 s | 767 s | 602.0 s | 121.7 s | 123.0 s |
+| an edit, from when due: typical; slowest 1%; slowest 0.1%; slowest | | | 1.2; 2.7; 3.9; **16.9 s** | 1.0; 2.9; 4.3; 5.8 s | 1.7; 4.4; 5.7; 7.6 s |
+| each origin's slowest edit: half; nine in ten | | | 2.9; 4.0 s | 2.4; 3.4 s | 3.6; 5.1 s |
+| acknowledged, slowest 1% | | | 261 ms | 315 ms | 522 ms |
+| cores in user code; kernel; idle or waiting for the disk | 27.4; 1.3; 3.2 | 29.1; 2.1; 0.1 | 24.3; 3.1; 3.9 | 23.6; 3.3; 4.3 | 25.0; 3.2; 3.2 |
+| MB/s written | 39 | 143 | 166 | 173 | 158 |
+| engines: computing | | 7.4% | 6.9% | 6.7% | 7.0% |
+| in the kernel | | 0.3% | 0.6% | 0.7% | 0.6% |
+| on disk | | 0.5% | 1.5% | 7.3% | 11.3% |
+| waiting for a core | | 38.6% | 12.1% | 11.1% | 14.7% |
+| waiting for the collector or a lock | | 7.8% | 0.3% | 0.3% | 0.4% |
+| waiting for a neighbour, a client or the tick | | 45.5% | 78.5% | 74.0% | 65.9% |
+| c000: computing; on disk; idle | | 55; 2; 19% | 54; 10; 15% | 49; 26; 9% | 47; 30; 7% |
+| seconds of a core: engines; collector | | 12,833; 1,603 | 13,540; 285 | 2,667; 56 | 2,804; 74 |
+| µs a derived row | | 532 | 1,489 | 1,435 | 1,515 |
+
+The very first start, which also rehearses, took 132 s. The peers had 87.9 GiB after the load, and 66 to 71 after a run.
+In the fifth minute of the first run the log wrote 71 MB/s, flushes 19, compactions 44 and the savings of the copy for SQL 15.
+
+Why the last were last:
+
+- **Start and load:** as before.
+- **The first run is void for a few edits, and we do not know why they were late.** The slowest came from the small campus c195, and the next origins were c001 and c039. No turn of any peer took over 1.3 s, and no more transactions were under way at any look than at the first.
+  So it probably waited for another peer or for a later edit, and not for a core or the disk. The driver does not say which edit it was, nor when. Nothing shows whether earlier commits have the same, since none has run for ten minutes without worse trouble.
+- **In the second and third runs** the first ten seconds were the worst. The third's longest turns came then, and mostly queued for a core. The second also had syncs of 0.8 s at second 57.
+- **The time on disk is now the kernel's writing of SQLite's pages.** It left those 4.5 GB dirty for the first 500 s of the first run. In the other two it wrote about 50 MB/s of them from the first minute on, and the disk's flushes fell from over 4,000 a second to about 1,000 at the worst. That these go together was not tested apart.
+
 ## What stands in the way
 
-The peak takes 28 cores against a limit of 1.5, and a typical edit 1.1 to 1.6 s against 8 to 140 ms. So we are far from twice the limit.
+The peak takes 27 cores against a limit of 1.5, and a typical edit 1.0 to 1.7 s against 8 to 140 ms. So we are far from twice the limit.
 
-1. **A row costs 16 times the prototype's**, and three times what it costs in the load, where turns are large. So most of it is the cost of turns, in code of the first compiler. Cheaper rows did not show in a real crowd. Next: fewer turns for each delivery, and optimised code for all.
-2. **The disk is nearly a limit too.** The engines' share on disk grew from 3 to 16% over three runs at equal bytes, so a run of ten minutes may well be void. It has not been tried on this build. Next: sync a batch while the next turn runs, which would free up to a third of c000's thread.
-3. **The first run after a load** writes 210 MB/s more, and its compactions take three times the processor time. That it is those which the syncs queue behind is still a guess. Next: compact at rest, or limit their rate.
+1. **A slowest edit of 17 s, where 999 in 1,000 take under 4.** Next: have the driver name its slowest edits, with their times and the registries that were last, and run this seed again.
+2. **A row costs 15 times the prototype's**, and nearly three times what it costs in the load, where turns are large. With nine cores in ten busy, each hop waits for a tick, and [other ticks were no better](what-a-turn-is-worth.md). So the slowest 1% miss 2 s all the time, and not in stalls: counted from the answer, their running figure stayed between 2.5 and 2.9 s from second 120 of the first run on.
+3. **The copies for SQL keep 4 GB of pages dirty**, by writing 290 MB/s into the cache. While the kernel writes those out, the three largest campuses wait for the disk for a quarter to a third of their time. A usual Linux does that every 30 s. Next: dirty fewer pages, or sync a batch while the next turn runs.
 4. **A campus has one thread.** That is two thirds of the load's time, and the limit on [twelve machines](the-last-campus.md), at between 7,500 and 10,000 edits a second.
 
 ## 7673e4d9 against ddbad5c7, with few rows

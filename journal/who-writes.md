@@ -57,10 +57,15 @@ In `count --peers 36 --rows 300000 --seed 9 --rate 1500 --seconds 4 --load-stude
 
 Part of the first gain is that of the smaller log. Old records cannot pass for new ones, since each name of a file has another marker. It may keep three more segments, or 13 MB, at a peer that has been busy.
 
+## At the full size
+
+The first run after a load now writes 166 MB/s over ten minutes, where it wrote 543 over two. Its engines are on disk for 1.5% of their time instead of 48%, and the slowest 1% take 2.7 s instead of 75. [It is still void](where-the-time-goes.md), for a few edits.
+Later runs write 158 to 173 MB/s instead of 303 to 332. There the kernel's writing of SQLite's pages did matter, which it had not at half the size: c000 was on disk for 26 to 30% of its time.
+
 ## Not built
 
 | | why not |
 |---|---|
 | A rate limit for compactions, or compacting at rest | They are 15 MB/s of the 81, and follow what is put |
-| Syncing a batch while the next turn runs | c000's thread was on disk for 0 to 6% of its time in these runs, and queued for a core for 16 to 20%. A second thread would queue too |
+| Syncing a batch while the next turn runs | c000's thread was on disk for 0 to 6% of its time in these runs, and queued for a core for 16 to 20%. A second thread would queue too. The full size, which came later, speaks more for it |
 | Fewer bytes for a sync | The log is now 55 MB/s in 3,600 syncs a second, or 15 kB each. Two blocks are the least that survives damage to one, so only fewer turns would halve it |
