@@ -69,5 +69,6 @@ final class Tick {
         double share = latelyQueuedNs / Math.max(LEAST_RUN_NS, latelyRanNs);
         double crowding = (share - QUEUED_WHEN_FREE) / (QUEUED_WHEN_CROWDED - QUEUED_WHEN_FREE);
         lengthNs = (long) (LONGEST_NS * Math.pow(Math.clamp(crowding, 0, 1), STEEPNESS));
+        lengthNs = (long) Math.clamp(lengthNs * Trial.get("scale", 1), 1e6 * Trial.get("min", 0), 1e6 * Trial.get("max", 200));
     }
 }

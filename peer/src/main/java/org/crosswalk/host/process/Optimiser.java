@@ -105,6 +105,9 @@ final class Optimiser {
     }
 
     private void awaitTurn() throws IOException, InterruptedException {
+        while (!isUrgent() && org.crosswalk.host.driver.Trial.get("opt", 1) == 0) {
+            Thread.sleep(1000);
+        }
         if (System.nanoTime() - burstEndsNs > 0) {
             cores.await(this::isUrgent);
             burstEndsNs = System.nanoTime() + BURST.toNanos();

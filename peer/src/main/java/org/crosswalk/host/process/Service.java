@@ -80,10 +80,13 @@ public final class Service implements AutoCloseable {
         optimiser.whileServing();
         Heap heap = new Heap();
         while (!peer.awaitEnd(Duration.ofSeconds(1))) {
+            org.crosswalk.host.driver.Trial.refresh(name);
             follow();
             endUpgrade();
             load.look(System.nanoTime(), peer.engineTimeNs());
-            heap.shrinkIfSlack(load.isStrained());
+            if (org.crosswalk.host.driver.Trial.get("gc", 1) > 0) {
+                heap.shrinkIfSlack(load.isStrained());
+            }
             if (standing != null) {
                 standing.adjust();
             }

@@ -44,7 +44,7 @@ final class Standing {
         double lately = Math.clamp((usedNs - lastUsedNs) / 1e9, 0, 1);
         lastUsedNs = usedNs;
         busy += (lately - busy) / (lately > busy ? 2 : 6);
-        int wanted = Math.clamp(Math.round(NICENESS_FOR_HALF * Math.log(BUSIEST / busy) / Math.log(2)), 0, NICEST);
+        int wanted = Math.clamp(Math.round(NICENESS_FOR_HALF * Math.log(BUSIEST / busy) / Math.log(2)), 0, (int) org.crosswalk.host.driver.Trial.get("nicest", NICEST));
         if (Math.abs(wanted - niceness) > 1) {
             set(wanted);
         }
