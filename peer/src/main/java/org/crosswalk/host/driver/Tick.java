@@ -44,7 +44,7 @@ final class Tick {
 
     /** Always call it from the same thread. */
     long lengthNs(long nowNs) {
-        if (!hasRead || nowNs - readAtNs >= READ_EVERY_NS) {
+        if (!hasRead || nowNs - readAtNs >= Trial.get("every", READ_EVERY_NS / 1e6) * 1e6) {
             read(nowNs);
             hasRead = true;
             readAtNs = nowNs;
@@ -61,7 +61,7 @@ final class Tick {
         }
         long ran = Long.parseLong(times[0]);
         long queued = Long.parseLong(times[1]);
-        double kept = hasRead ? Math.exp((readAtNs - nowNs) / MEMORY_NS) : 0;
+        double kept = hasRead ? Math.exp((readAtNs - nowNs) / (1e6 * Trial.get("mem", MEMORY_NS / 1e6))) : 0;
         latelyRanNs = kept * (latelyRanNs + (double) (ran - ranNs));
         latelyQueuedNs = kept * (latelyQueuedNs + (double) (queued - queuedNs));
         ranNs = ran;

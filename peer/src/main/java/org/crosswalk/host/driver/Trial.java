@@ -20,6 +20,10 @@ public final class Trial {
 
     private Trial() {}
 
+    public static boolean has(String what) {
+        return String.valueOf(System.getenv("CROSSWALK_HAS")).contains(what);
+    }
+
     public static double get(String name, double usual) {
         String value = settings.getProperty(name);
         return value == null ? usual : Double.parseDouble(value);

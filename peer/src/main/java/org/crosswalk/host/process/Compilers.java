@@ -33,6 +33,7 @@ final class Compilers {
     private static final int KNOWN_JAVA = 25;
 
     private static final String HIGHEST_LEVEL = "TieredStopAtLevel";
+    private static final int INTERPRETED = 0;
     private static final int PLAIN = 1;
     private static final int COUNTING = 2;
     static final int OPTIMISED = 4;
@@ -83,6 +84,16 @@ final class Compilers {
         List<Executable> plain = methods.stream().filter(Compilers::isPlain).toList();
         compile(plain, COUNTING);
         compile(plain, PLAIN);
+    }
+
+    /** Gives plain code to those of the methods that have none. */
+    static void compileMissing(List<Executable> methods) throws InterruptedException {
+        WhiteBox jvm = new WhiteBox();
+        compile(
+                methods.stream()
+                        .filter(method -> jvm.getMethodCompilationLevel0(method, false) == INTERPRETED)
+                        .toList(),
+                PLAIN);
     }
 
     /** Returns when the compiler has finished, or has declined. A method that is not plain is left to the JVM's own rules. */

@@ -56,7 +56,9 @@ final class Optimiser {
     /** It does nothing in a JVM that takes no requests. */
     private void start() {
         if (Compilers.takeRequests()) {
-            Compilers.handBack();
+            if (!org.crosswalk.host.driver.Trial.has("plain")) {
+                Compilers.handBack();
+            }
             ClassCache.inUse()
                     .ifPresent(cache ->
                             Thread.ofPlatform().name("optimiser").daemon().start(() -> run(cache)));
@@ -73,6 +75,8 @@ final class Optimiser {
                 Thread.sleep(Duration.ofSeconds(1));
             }
             List<String> lines = Files.readAllLines(HotMethods.listOf(cache));
+            awaitTurn();
+            Compilers.handBack();
             for (List<String> some : Lists.partition(lines, PROFILES_AT_ONCE)) {
                 awaitTurn();
                 Compilers.loadProfiles(some.stream()
