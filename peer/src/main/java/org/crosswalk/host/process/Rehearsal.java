@@ -74,6 +74,7 @@ final class Rehearsal {
                 throw new IOException("the JVM did not finish its cache");
             }
             HotMethods.list(folder.resolve(SAMPLES), cache);
+            DryRun.write(network, DryRun.scriptOf(cache));
             return cache;
         } finally {
             process.destroyForcibly().waitFor();

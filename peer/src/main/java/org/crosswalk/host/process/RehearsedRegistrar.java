@@ -1,5 +1,6 @@
 package org.crosswalk.host.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.crosswalk.host.process.RehearsedCampus.Trait.COURSE_IDS;
 import static org.crosswalk.host.process.RehearsedCampus.Trait.CREDITS_ON_EXAMS;
@@ -21,17 +22,26 @@ import org.crosswalk.host.client.PeerClient;
 /** Enters a little of everything at one campus of a {@link Rehearsal}, in about the proportions of a term. */
 final class RehearsedRegistrar {
     private static final ObjectMapper JSON = new ObjectMapper();
-    private static final int COURSES = 30;
-    private static final int FIRST_STUDENTS = 40;
+    private static final Size USUAL = new Size(30, 40);
+    private static final Size BRIEF = new Size(3, 3);
+    private static final int RARE_KINDS = 6;
 
     /** A campus goes offline once in so many rounds, for two. */
     private static final int ROUNDS_FOR_AN_OUTAGE = 60;
+
+    private record Size(int courses, int firstStudents) {}
+
+    /** Where its transactions go. */
+    private interface Desk {
+        void commit(RehearsedCampus at, byte[] body) throws IOException;
+    }
 
     private record Exam(int student, int course) {}
 
     private final RehearsedCampus campus;
     private final Map<String, PeerClient> clients;
-    private final PeerClient client;
+    private final Size size;
+    private final Desk desk;
     private final Random random;
 
     /** The campuses of each student, her home first. */
@@ -43,10 +53,39 @@ final class RehearsedRegistrar {
     private int refusals;
 
     RehearsedRegistrar(RehearsedCampus campus, Map<String, PeerClient> clients) {
+        this(
+                campus,
+                clients,
+                USUAL,
+                (at, body) -> requireNonNull(clients.get(at.name())).commit(body));
+    }
+
+    private RehearsedRegistrar(RehearsedCampus campus, Map<String, PeerClient> clients, Size size, Desk desk) {
         this.campus = campus;
         this.clients = clients;
-        client = clientOf(campus);
+        this.size = size;
+        this.desk = desk;
         random = new Random(RehearsedNetwork.CAMPUSES.indexOf(campus));
+    }
+
+    /** The lines of a {@link DryRun}: each campus in turn enters its first rows, some sheets, and something rare. */
+    static List<String> briefScript() throws IOException {
+        List<String> lines = new ArrayList<>();
+        Desk desk = (at, body) -> lines.add(at.name() + " " + new String(body, UTF_8));
+        List<RehearsedRegistrar> registrars = RehearsedNetwork.CAMPUSES.stream()
+                .map(campus -> new RehearsedRegistrar(campus, Map.of(), BRIEF, desk))
+                .toList();
+        for (RehearsedRegistrar registrar : registrars) {
+            registrar.enterFirstRows();
+        }
+        for (int round = 0; round < Integer.getInteger("rounds", 2); round++) {
+            for (int i = 0; i < registrars.size(); i++) {
+                RehearsedRegistrar registrar = registrars.get(i);
+                registrar.commit(registrar.campus, registrar.sheet(1 + 4 * (round % 2)));
+                registrar.enterSomethingRare(1 + round + i);
+            }
+        }
+        return lines;
     }
 
     private PeerClient clientOf(RehearsedCampus one) {
@@ -60,26 +99,27 @@ final class RehearsedRegistrar {
 
     void enterFirstRows() throws IOException {
         List<Object> edits = new ArrayList<>();
-        for (int course = 0; course < COURSES; course++) {
+        for (int course = 0; course < size.courses; course++) {
             Map<String, Object> row = new HashMap<>(Map.of("code", code(course), "title", "Course " + course));
             addIf(campus.has(COURSE_IDS), row, "id", course);
             addIf(!campus.has(CREDITS_ON_EXAMS), row, "credits", 5);
             edits.add(insert("course", row));
         }
-        for (int i = 0; i < FIRST_STUDENTS; i++) {
+        for (int i = 0; i < size.firstStudents; i++) {
             edits.addAll(registration());
         }
-        commit(client, edits);
-        commit(client, sheet(2 * FIRST_STUDENTS));
+        commit(campus, edits);
+        commit(campus, sheet(2 * size.firstStudents));
     }
 
     void playRound(int round) throws IOException {
+        PeerClient client = clientOf(campus);
         int sinceOutage = (round + 10 * RehearsedNetwork.CAMPUSES.indexOf(campus)) % ROUNDS_FOR_AN_OUTAGE;
         if (sinceOutage == 17 || sinceOutage == 19) {
             client.setOffline(sinceOutage == 17);
         }
-        commit(client, sheet(1));
-        commit(client, round % 12 == 0 ? sheet(10 + random.nextInt(50)) : round % 3 == 0 ? registration() : sheet(1));
+        commit(campus, sheet(1));
+        commit(campus, round % 12 == 0 ? sheet(10 + random.nextInt(50)) : round % 3 == 0 ? registration() : sheet(1));
         if (round % 5 == 0) {
             enterSomethingRare(round / 5);
         }
@@ -92,22 +132,22 @@ final class RehearsedRegistrar {
 
     private void enterSomethingRare(int turn) throws IOException {
         Exam exam = anyExam();
-        switch (turn % 6) {
+        switch (turn % RARE_KINDS) {
             case 0 -> correctAbroad(exam);
             case 1 -> {
-                commit(client, List.of(correction(campus, exam, 110)));
+                commit(campus, List.of(correction(campus, exam, 110)));
                 correctAbroad(exam);
             }
             case 2 -> {
                 // Some campuses hold this, until the correction.
-                commit(client, List.of(correction(campus, exam, 210)));
-                commit(client, List.of(correction(campus, random.nextBoolean() ? exam : anyExam(), 190)));
+                commit(campus, List.of(correction(campus, exam, 210)));
+                commit(campus, List.of(correction(campus, random.nextBoolean() ? exam : anyExam(), 190)));
             }
             case 3 -> {
                 Map<String, Object> key =
                         Map.of(campus.has(COURSE_IDS) ? "id" : "code", courseKey(campus, exam.course()));
                 commit(
-                        client,
+                        campus,
                         List.of(update(
                                 "course",
                                 key,
@@ -118,7 +158,7 @@ final class RehearsedRegistrar {
             case 4 -> giveIdAbroad(exam.student());
             default ->
                 commit(
-                        clientOf(RehearsedNetwork.CAMPUSES.getFirst()),
+                        RehearsedNetwork.CAMPUSES.getFirst(),
                         List.of(Map.of(
                                 "op",
                                 "upsert",
@@ -149,10 +189,10 @@ final class RehearsedRegistrar {
         return edits;
     }
 
-    private List<Object> sheet(int size) {
+    private List<Object> sheet(int length) {
         List<Object> edits = new ArrayList<>();
-        while (edits.size() < size) {
-            int lot = exams.size() < FIRST_STUDENTS ? 99 : random.nextInt(100);
+        while (edits.size() < length) {
+            int lot = exams.size() < size.firstStudents ? 99 : random.nextInt(100);
             if (lot < 15) {
                 edits.add(correction(campus, anyExam(), random.nextInt(200)));
             } else if (lot < 20) {
@@ -166,7 +206,7 @@ final class RehearsedRegistrar {
             } else if (lot < 29) {
                 edits.addAll(registration());
             } else {
-                Exam exam = new Exam(random.nextInt(routes.size()), random.nextInt(COURSES));
+                Exam exam = new Exam(random.nextInt(routes.size()), random.nextInt(size.courses));
                 if (everEntered.add(exam)) {
                     exams.add(exam);
                     edits.add(insert("exam", row(exam)));
@@ -188,7 +228,7 @@ final class RehearsedRegistrar {
     private void correctAbroad(Exam exam) throws IOException {
         for (RehearsedCampus host : routes.get(exam.student())) {
             if (!host.equals(campus) && !host.has(STUDENT_IDS) && !host.has(COURSE_IDS)) {
-                commit(clientOf(host), List.of(correction(host, exam, random.nextInt(200))));
+                commit(host, List.of(correction(host, exam, random.nextInt(200))));
                 return;
             }
         }
@@ -196,11 +236,11 @@ final class RehearsedRegistrar {
 
     private void giveIdAbroad(int student) throws IOException {
         for (RehearsedCampus host : routes.get(student)) {
-            if (!host.equals(campus) && host.has(STUDENT_IDS)) {
+            if (!host.equals(campus) && host.has(STUDENT_IDS) && clients.containsKey(host.name())) {
                 String find = "SELECT id FROM student WHERE number = '" + number(student) + "'";
                 for (var found : clientOf(host).query(List.of(find)).findPath("rows")) {
                     Map<String, Object> id = Map.of("id", 1_000_000 + random.nextInt(1_000_000_000));
-                    commit(clientOf(host), List.of(update("student", Map.of("id", found.get(0)), id)));
+                    commit(host, List.of(update("student", Map.of("id", found.get(0)), id)));
                 }
                 return;
             }
@@ -250,9 +290,9 @@ final class RehearsedRegistrar {
         return Map.of("op", "update", "table", table, "key", key, "set", cells);
     }
 
-    private void commit(PeerClient at, List<Object> edits) throws IOException {
+    private void commit(RehearsedCampus at, List<Object> edits) throws IOException {
         try {
-            at.commit(JSON.writeValueAsBytes(Map.of("id", campus.name() + "-" + ++transactions, "edits", edits)));
+            desk.commit(at, JSON.writeValueAsBytes(Map.of("id", campus.name() + "-" + ++transactions, "edits", edits)));
         } catch (ApiException e) {
             if (e.status() != 409) {
                 throw e;
