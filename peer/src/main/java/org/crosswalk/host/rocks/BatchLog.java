@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class BatchLog implements AutoCloseable {
     static final int SEGMENT_BYTES = 4 << 20;
 
+    /** A flush frees a few segments at once. */
+    private static final int MOST_LEFT_FOR_LATER = 2;
+
     private static final String MARK = "synced-v2";
 
     /** Like the mark, but never synced. It is for the syncs that leave the mark behind, and outlasts only a crash of the process. */
@@ -68,7 +71,7 @@ final class BatchLog implements AutoCloseable {
             for (Name name : namesIn(folder)) {
                 Files.delete(folder.resolve(name.text()));
             }
-            segment = beginSegment();
+            segment = beginSegment(null, true);
         } catch (IOException e) {
             mark.close();
             throw e;
@@ -140,14 +143,29 @@ final class BatchLog implements AutoCloseable {
         return segment.usedBytes() >= SEGMENT_BYTES;
     }
 
-    /** Goes on in a new segment, and deletes those that hold nothing after the flushed batch. */
+    /**
+     * Goes on in a new segment. One that holds nothing after the flushed batch is used again for that, which spares the disk the zeros and, where
+     * it discards freed blocks, a wait. Of further such ones a few are left for the next times.
+     */
     void roll(long flushed) throws IOException {
         sync();
         segment.close();
-        segment = beginSegment();
-        while (names.size() > 1 && names.get(1).firstNumber <= flushed + 1) {
-            Files.delete(folder.resolve(names.removeFirst().text()));
+        Path used = null;
+        while (used == null && isFlushed(0, flushed)) {
+            Path oldest = folder.resolve(names.getFirst().text());
+            if (isFlushed(1 + MOST_LEFT_FOR_LATER, flushed) || Files.size(oldest) > 2L * SEGMENT_BYTES) {
+                Files.delete(oldest);
+            } else {
+                used = oldest;
+            }
+            names.removeFirst();
         }
+        segment = beginSegment(used, false);
+    }
+
+    /** The last segment never counts as flushed, so that the log always has a file. */
+    private boolean isFlushed(int index, long flushed) {
+        return index + 1 < names.size() && names.get(index + 1).firstNumber <= flushed + 1;
     }
 
     @Override
@@ -158,11 +176,11 @@ final class BatchLog implements AutoCloseable {
         }
     }
 
-    private Segment beginSegment() throws IOException {
+    private Segment beginSegment(@Nullable Path used, boolean isFirst) throws IOException {
         byte[] marker = new byte[Segment.MARKER_BYTES];
         MARKERS.nextBytes(marker);
         names.add(new Name(nextNumber(), HexFormat.of().formatHex(marker)));
-        return new Segment(folder, names.getLast().text(), marker, tail, names.size() == 1);
+        return new Segment(folder, names.getLast().text(), marker, tail, isFirst, used);
     }
 
     private static List<Name> namesIn(Path folder) throws IOException {

@@ -29,7 +29,9 @@ final class Blocks implements AutoCloseable {
     private long size;
     private long syncedSize;
 
-    Blocks(Path path) throws IOException {
+    /** So many bytes of it have been written and synced before. */
+    Blocks(Path path, long size) throws IOException {
+        this.size = size;
         this.path = path.toAbsolutePath();
         Path folder = path.toAbsolutePath().resolveSibling("");
         FileChannel direct = openDirectly(path, folder);

@@ -14,7 +14,7 @@ import org.crosswalk.host.credentials.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of the {@link BatchLog}: records, and then zeros. A record is the file's <i>marker</i>, a CRC-32C of the rest of it, the length
+ * One file of the {@link BatchLog}: records, and then zeros or what the file held under an earlier name. A record is the file's <i>marker</i>, a CRC-32C of the rest of it, the length
  * of its batch, its number, the last number that had been synced when it was written, and the batch. The marker is random, and is part of
  * the file's name. So no user's text can pass for a record, and looking for one behind a torn record takes no checksums.
  *
@@ -60,15 +60,21 @@ final class Segment implements AutoCloseable {
     private long syncedBytes;
     private long preparedBytes;
 
-    /** Once it returns, the file's name outlasts a power cut. */
-    Segment(Path folder, String name, byte[] marker, ByteBuffer tail, boolean isFirst) throws IOException {
+    /**
+     * Once it returns, the file's name outlasts a power cut.
+     *
+     * @param used a full and synced segment that is no longer needed, and is written over
+     */
+    Segment(Path folder, String name, byte[] marker, ByteBuffer tail, boolean isFirst, @Nullable Path used)
+            throws IOException {
         this.marker = marker;
         this.isFirst = isFirst;
         this.tail = tail.clear();
-        path = Files.createFile(folder.resolve(name));
+        path = used == null ? Files.createFile(folder.resolve(name)) : Files.move(used, folder.resolve(name));
+        preparedBytes = Files.size(path);
         identity = identityOf(path);
         PrivateFiles.sync(folder);
-        file = new Blocks(path);
+        file = new Blocks(path, preparedBytes);
     }
 
     /** A buffer for one segment after another. */

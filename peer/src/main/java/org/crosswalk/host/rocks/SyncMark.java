@@ -16,7 +16,7 @@ final class SyncMark implements AutoCloseable {
     private final Blocks file;
 
     SyncMark(Path path) throws IOException {
-        file = new Blocks(path);
+        file = new Blocks(path, 0);
     }
 
     static long read(Path path) throws IOException {
