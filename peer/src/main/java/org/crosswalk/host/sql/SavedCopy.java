@@ -17,6 +17,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
 import org.crosswalk.host.credentials.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 
@@ -47,13 +48,15 @@ final class SavedCopy {
     private @Nullable FileChannel source;
 
     private long changes;
-    private int rounds = MOST_ROUNDS_UNSAVED;
+    private int rounds;
     private volatile long step;
 
     SavedCopy(Path working) {
         this.working = working;
         file = working.resolveSibling(working.getFileName() + SUFFIX);
         draft = working.resolveSibling(working.getFileName() + "-saving");
+        // Peers that start together would all write their whole copies in their first minute.
+        rounds = Files.exists(file) ? ThreadLocalRandom.current().nextInt(MOST_ROUNDS_UNSAVED) : MOST_ROUNDS_UNSAVED;
     }
 
     /** The last step that has been saved since the start, or 0. Any thread may ask. */
