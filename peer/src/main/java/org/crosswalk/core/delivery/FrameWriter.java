@@ -126,7 +126,7 @@ final class FrameWriter {
         if (!isWaveMentioned) {
             pages.mention(link, message.wave());
         }
-        return deposits.forward(link, seq, message.named());
+        return deposits.forward(link, seq, message.kept());
     }
 
     /** Adds the link's frame, if one is due. Returns when its next heartbeat is. */

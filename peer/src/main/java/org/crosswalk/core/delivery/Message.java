@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Rests;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
@@ -48,7 +49,12 @@ public record Message(
     /** It follows from an edition that drops rows. The corrections that it takes back stay at their homes. */
     public static final int DROPS = 256;
 
-    /** What the sender needs of an encoded message. {@code named} has the stamps of all transactions that it has something of. */
+    /**
+     * What the sender needs of an encoded message.
+     *
+     * @param named the stamps of all transactions that it has something of, or rests on. Those on which only other edits of its wave rest come
+     *     last, after a {@link Tau#NONE}
+     */
     record Envelope(Tau wave, Tau launched, List<Tau> named) {
         static Envelope read(byte[] body) {
             Decoder in = new Decoder(body);
@@ -61,10 +67,20 @@ public record Message(
             return new Envelope(wave, in.tau(), in.list(() -> in.tau(wave)));
         }
 
+        /** Those whose entries the receiver is to keep. */
+        List<Tau> kept() {
+            int end = named.indexOf(Tau.NONE);
+            return end < 0 ? named : named.subList(0, end);
+        }
+
         /** The latest stamp of each origin. Its seal must follow the message. */
         Collection<Tau> mentioned() {
             Map<Integer, Tau> latest = new LinkedHashMap<>();
-            named.forEach(stamp -> latest.merge(stamp.origin(), stamp, Tau::max));
+            for (Tau stamp : named) {
+                if (stamp.isSome()) {
+                    latest.merge(stamp.origin(), stamp, Tau::max);
+                }
+            }
             return latest.values();
         }
     }
@@ -110,10 +126,8 @@ public record Message(
     public byte[] encode() {
         Encoder out =
                 new Encoder(64 + 80 * changes.size()).number(flags).tau(wave).tau(launched);
-        out.list(named(), stamp -> out.tau(stamp, wave)).number(rests.size());
-        for (Tau rest : rests) {
-            out.tau(rest);
-        }
+        Rests narrowed = Rests.forMessage(rests, changes);
+        narrowed.write(out.list(named(narrowed), stamp -> out.tau(stamp, wave)));
         if (note != null) {
             note.write(out);
         }
@@ -123,10 +137,11 @@ public record Message(
         return out.toBytes();
     }
 
-    private Set<Tau> named() {
+    private Set<Tau> named(Rests narrowed) {
         Set<Tau> stamps = new LinkedHashSet<>();
         stamps.add(wave);
-        stamps.addAll(rests);
+        List<Tau> ofOthers = new ArrayList<>();
+        narrowed.forEach(rest -> (narrowed.isForAnyEdit(rest) ? stamps : ofOthers).add(rest));
         for (Change change : changes) {
             stamps.add(change.tau.txn());
             stamps.add(change.body.root());
@@ -137,15 +152,24 @@ public record Message(
                 }
             }
         }
-        stamps.removeIf(stamp -> stamp.clock() <= 1 || stamp.isEdition());
+        stamps.removeIf(Message::isNoTransaction);
+        ofOthers.removeIf(stamp -> isNoTransaction(stamp) || stamps.contains(stamp));
+        if (!ofOthers.isEmpty()) {
+            stamps.add(Tau.NONE);
+            stamps.addAll(ofOthers);
+        }
         return stamps;
+    }
+
+    private static boolean isNoTransaction(Tau stamp) {
+        return stamp.clock() <= 1 || stamp.isEdition();
     }
 
     public static Message decode(byte[] body) {
         Decoder in = new Decoder(body);
         int flags = in.integer();
         Envelope envelope = Envelope.read(in);
-        List<Tau> rests = List.of(in.taus());
+        Rests rests = Rests.read(in);
         RepairNote note = (flags & NOTE) != 0 ? RepairNote.read(in) : null;
         List<Change> changes = new ArrayList<>();
         while (in.hasMore()) {

@@ -21,6 +21,7 @@ import org.crosswalk.core.replay.Bounds;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Resend;
+import org.crosswalk.core.replay.Rests;
 import org.crosswalk.core.replay.Slice;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
@@ -305,7 +306,7 @@ final class Jobs {
         if (!changes.isEmpty()) {
             Set<Tau> needs = cause.isRepair()
                     ? core.recovery.needsOfRepair(link, cause.wave(), changes)
-                    : Sets.difference(rests, Set.of(cause.wave()));
+                    : Rests.copyOf(rests).without(cause.wave());
             outboxes.send(link, cause.debt(), cause.flags(), cause.wave(), needs, changes);
             core.claimsSent += changes.size();
             pacing.noteSent(cause, changes.size());

@@ -1,13 +1,14 @@
 package org.crosswalk.core.replay;
 
+import java.math.BigInteger;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Stamps;
@@ -22,12 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Firing {
     /** From which tau on, by which edit of the wave's transaction, and for a slot which tables' readers: see {@link Rel#concerned}. */
-    private record Cause(Tau from, int edit, long tables) {
-        Cause and(Cause other) {
-            Cause earlier = other.from.isBefore(from) ? other : this;
-            return new Cause(earlier.from, earlier.edit, tables | other.tables);
-        }
-    }
+    private record Cause(Tau from, int edit, long tables) {}
 
     static final long ALL_TABLES = -1;
 
@@ -43,7 +39,10 @@ public final class Firing {
     private final Map<Key, Tau> runByOthers = new HashMap<>();
 
     /** The transactions that its causes rest on. So does all that it says. */
-    private final Set<Tau> inherited = new TreeSet<>();
+    private final Rests inherited = new Rests();
+
+    /** The edits whose work is done under the number of another. */
+    private BigInteger merged = BigInteger.ZERO;
 
     /** So many of the first slots are of rows that have ended or changed. They are run first, or a relay would join new rows with ones that are to go. */
     private int ending;
@@ -61,11 +60,26 @@ public final class Firing {
     }
 
     void wake(Key speaker, Tau from, int edit) {
-        speakers.merge(speaker, new Cause(from, edit, ALL_TABLES), Cause::and);
+        speakers.merge(speaker, new Cause(from, edit, ALL_TABLES), this::both);
     }
 
     void wakeReaders(long slot, Tau from, int edit, long tables) {
-        slots.merge(slot, new Cause(from, edit, tables), Cause::and);
+        slots.merge(slot, new Cause(from, edit, tables), this::both);
+    }
+
+    private Cause both(Cause one, Cause other) {
+        Cause earlier = other.from.isBefore(one.from) ? other : one;
+        noteMerger(one.edit, earlier.edit);
+        noteMerger(other.edit, earlier.edit);
+        return new Cause(earlier.from, earlier.edit, one.tables | other.tables);
+    }
+
+    void noteMerger(int edit, int into) {
+        merged = edit == into ? merged : Rests.with(merged, edit);
+    }
+
+    void noteMergersOf(Firing other) {
+        merged = merged.or(other.merged);
     }
 
     /** Only before it has begun. These slots have been woken. */
@@ -75,12 +89,13 @@ public final class Firing {
     }
 
     public Firing restingOn(Collection<Tau> transactions) {
-        inherited.addAll(transactions);
+        inherited.include(transactions);
         return this;
     }
 
+    /** They are for all edits, as they are once it has been stored. */
     public Set<Tau> rests() {
-        return inherited;
+        return Collections.unmodifiableSet(inherited);
     }
 
     /** Whether it is another's {@link Slice#afterLull}. */
@@ -130,13 +145,14 @@ public final class Firing {
     /** Takes on another's work. Its stored record is then out of date. */
     public void absorb(Firing other) {
         runByOthers.clear();
-        inherited.addAll(other.inherited);
+        inherited.include(other.inherited);
+        noteMergersOf(other);
         ending = slots.isEmpty() ? other.ending : ending;
         if (!slots.isEmpty() && other.slots.containsKey(slots.firstEntry().getKey())) {
             lastDone = null;
         }
-        other.speakers.forEach((speaker, cause) -> speakers.merge(speaker, cause, Cause::and));
-        other.slots.forEach((slot, cause) -> slots.merge(slot, cause, Cause::and));
+        other.speakers.forEach((speaker, cause) -> speakers.merge(speaker, cause, this::both));
+        other.slots.forEach((slot, cause) -> slots.merge(slot, cause, this::both));
     }
 
     /** Takes about so many steps. It sends nothing that is said beyond the bounds. */
@@ -161,6 +177,7 @@ public final class Firing {
         while (replay.steps() < until && !slots.isEmpty()) {
             runReaders(run, until);
         }
+        inherited.widen(merged);
         run.slice.restAllOn(inherited);
         return run.slice.summed();
     }
@@ -191,10 +208,12 @@ public final class Firing {
         private final List<Firing> unfinished;
         private final List<Firing> earlier;
         private final BiConsumer<Integer, Stamps> rests = this::restOn;
-        /** The tau from which each speaker has been run. */
-        private final Map<Key, Tau> done = new HashMap<>();
+        /** What each speaker has been run for. */
+        private final Map<Key, Cause> done = new HashMap<>();
         /** The other spellings of their keys. */
         private final Map<Key, Set<Row>> siblings = new HashMap<>();
+
+        private int runningEdit;
 
         Run(Bounds bounds, List<Firing> unfinished, List<Firing> earlier) {
             this.bounds = bounds;
@@ -204,9 +223,12 @@ public final class Firing {
 
         /** Returns the other spellings of its key. */
         Set<Row> rerun(Key speaker, Cause cause) {
-            if (done.getOrDefault(speaker, Tau.NEVER).isAtMost(cause.from) || wasRunByOthers(speaker, cause.from)) {
+            Cause before = done.get(speaker);
+            if ((before == null ? Tau.NEVER : before.from).isAtMost(cause.from) || wasRunByOthers(speaker, cause.from)) {
+                noteMerger(cause.edit, before == null ? -1 : before.edit);
                 return siblings.getOrDefault(speaker, Set.of());
             }
+            runningEdit = cause.edit;
             Row row = replay.rows.get(speaker);
             Rerun rerun = runFrom(row, cause.from);
             int rewritten = replay.keptRows.store(
@@ -214,7 +236,7 @@ public final class Firing {
             slice.deepestRewrite = Math.max(slice.deepestRewrite, row.rel.isEager() ? 0 : rewritten);
             slice.hasLost |= rerun.hasLost();
             leave(speaker, rerun, cause.edit);
-            done.put(speaker, cause.from);
+            done.put(speaker, cause);
             if (!rerun.siblings().isEmpty()) {
                 siblings.put(speaker, rerun.siblings());
             }
@@ -257,12 +279,12 @@ public final class Firing {
             if (!rerun.stoppedAt().equals(Tau.NEVER)) {
                 replay.paced.add(speaker);
                 slice.beyondHorizon
-                        .computeIfAbsent(rerun.stoppedAt(), _ -> new Firing(replay, side).restingOn(inherited))
+                        .computeIfAbsent(rerun.stoppedAt(), _ -> new Firing(replay, side).restingOn(rests()))
                         .wake(speaker, rerun.stoppedAt(), edit);
             }
             if (!rerun.putOffFrom().equals(Tau.NEVER)) {
                 if (slice.afterLull == null) {
-                    slice.afterLull = new Firing(replay, side, true).restingOn(inherited);
+                    slice.afterLull = new Firing(replay, side, true).restingOn(rests());
                 }
                 slice.afterLull.wake(speaker, rerun.putOffFrom(), edit);
                 replay.wary.add(speaker);
@@ -286,7 +308,7 @@ public final class Firing {
         private void restOn(int peer, Stamps transactions) {
             for (int i = 0; i < transactions.size(); i++) {
                 if (!transactions.get(i).isOld()) {
-                    slice.restOn(peer, transactions.get(i));
+                    slice.restOn(peer, transactions.get(i), runningEdit);
                 }
             }
         }
@@ -319,7 +341,7 @@ public final class Firing {
             firing.wakeReaders(in.fixed64(), in.tau(), in.integer(), ALL_TABLES);
         }
         while (in.hasMore()) {
-            firing.inherited.add(in.tau());
+            firing.inherited.include(List.of(in.tau()));
         }
         for (SequencedMap<?, Cause> work : List.of(firing.speakers, firing.slots)) {
             for (int left = cursor.integer(); work.size() > left; ) {

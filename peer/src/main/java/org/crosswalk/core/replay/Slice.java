@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class Slice {
     private final Map<Integer, List<Change>> changes = new TreeMap<>();
     private final Map<Integer, List<Change>> spared = new TreeMap<>();
-    private final Map<Integer, Set<Tau>> rests = new HashMap<>();
+    private final Map<Integer, Rests> rests = new HashMap<>();
     final Map<Tau, Firing> beyondHorizon = new TreeMap<>();
 
     @Nullable
@@ -36,8 +34,8 @@ public final class Slice {
     }
 
     /** The unsettled transactions that brought the rows which the changes for a peer looked up. Provenance does not name them. */
-    public Set<Tau> rests(int peer) {
-        return rests.getOrDefault(peer, Set.of());
+    public Rests rests(int peer) {
+        return rests.get(peer) instanceof Rests some ? some : new Rests();
     }
 
     /** The speakers that have stopped at the horizon, by the tau at which they go on. */
@@ -68,12 +66,12 @@ public final class Slice {
         spared.computeIfAbsent(peer, _ -> new ArrayList<>()).add(change);
     }
 
-    void restOn(int peer, Tau txn) {
-        rests.computeIfAbsent(peer, _ -> new TreeSet<>()).add(txn);
+    void restOn(int peer, Tau txn, int edit) {
+        rests.computeIfAbsent(peer, _ -> new Rests()).include(txn, edit);
     }
 
-    void restAllOn(Set<Tau> transactions) {
-        transactions.forEach(txn -> changes.keySet().forEach(peer -> restOn(peer, txn)));
+    void restAllOn(Rests transactions) {
+        changes.keySet().forEach(peer -> rests.computeIfAbsent(peer, _ -> new Rests()).include(transactions));
     }
 
     /** Many speakers' matches of one gathered claim travel as one change. */
