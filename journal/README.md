@@ -147,7 +147,8 @@ These decisions stand, though the older pages took their figures with an earlier
 | [where-the-time-goes](where-the-time-goes.md) | each phase at the full size beside its limit, and why the last peers were last |
 | [optimising-a-crowd](optimising-a-crowd.md) | optimised code for 300 JVMs, without a slow start |
 | [who-writes](who-writes.md) | whose bytes a crowd writes, and why the first run after a load was void |
-| [the-first-seconds](the-first-seconds.md) | what a peak costs straight after a start, and what a turn is worth |
+| [the-first-seconds](the-first-seconds.md) | what a peak costs straight after a start, and on three machines |
+| [what-a-turn-is-worth](what-a-turn-is-worth.md) | why neither fewer turns nor optimising at the peak paid |
 | [fourth-cost-of-a-row](fourth-cost-of-a-row.md) | fewer operations, less allocation and a compressed log |
 | [the-last-campus](the-last-campus.md) | why one small campus fell behind, and the highest load on separate machines |
 | [long-turns](long-turns.md) | where the time of a long turn goes |
