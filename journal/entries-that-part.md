@@ -84,6 +84,14 @@ The tail is long. Of the 300 seeds from 30000, whose failures were read, 14 fail
 - With ids a swap in one transaction gave each student the other's name, since the exams gather their students under the old numbers for two more hops. `FlatChildren` refuses it, and a used number at a host with ids. That is 34 of the 336, some of which would have ended right. The swaps pass one number at a time at her home.
 - In 4 the undo of a number is refused. Typing the old number works.
 
+## Back to the number that joined them
+
+Two entries became one by a new number, a third peer gave the row another, and undid that. Corrections from before the joining were gone (`rights --seed 820049`). The first guess was that the undo was at fault and should be refused.
+But typing the old number lost them too, in 16 of 24 generated scenarios, so a refusal would have had no way on.
+
+- `Succession` took in the ghosts that entries had left since the row last came under its key. It now counts from the first time.
+- In 4 of the 24 the undo then still had no effect at the neighbour. The row went by one birth under the first key and by the other under the second, so the second's ghost did not see that its row had gone back, and went on returning the number (`Ghosts.hasTakenItsEntriesBack`).
+
 ## What is left
 
 Seeds are those of `LEDGER --with SHARED`.
@@ -92,7 +100,7 @@ Seeds are those of `LEDGER --with SHARED`.
 - With a flat campus that has entered her too, the name that it repeats on her exams can stay with the wrong entry (41032, 41096).
 - A number from a third peer, then an entrant's own and its undo, leaves an exam under the first number (41226). On a diamond, two relays' numbers give one row where there should be two (30584), and an undo can end in a hold (30142).
 - If a third peer has renumbered both entries and the older one's campus types the first number back, the other can go back too (53026, 53093). A transaction that renumbers the own entry and then deletes it deletes both where deletes are accepted, or is held (53002).
-- Two campuses each renumber their student to one number. A third peer's next number can then leave her under both, and its undo can drop corrections from before (`rights --seed 820049`). That seed passed while a cascade was logged for an exam that names only one entry, which also sent such an exam to a code's former owner.
+- Two campuses each renumber their student to one number, in a table that nothing refers to. A third peer's next number can then leave her under both.
 - A NULL that hid the other campus's grade stops hiding it when a third peer renumbers the student (30425). The undo of an accepted NULL brings back only the own value (30539).
 - An offline flat exam for a number that has passed on is held at home, but mappings read its name, so its campus shows that on the new owner's exams. The gathered claim could carry the noted parent, and be dropped where another has the number. That changes what the commonest mapping sends, and does not help a home with ids, so it was not built.
 - A laptop of format 11 that renumbers a visitor logs a delete and an insert. Its campus's regrade of her exam is then listed as orphaned. One of format 14 keeps the regrade. Both were tried by hand, on real peers.
