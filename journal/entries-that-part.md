@@ -92,14 +92,17 @@ But typing the old number lost them too, in 16 of 24 generated scenarios, so a r
 - `Succession` took in the ghosts that entries had left since the row last came under its key. It now counts from the first time.
 - In 4 of the 24 the undo then still had no effect at the neighbour. The row went by one birth under the first key and by the other under the second, so the second's ghost did not see that its row had gone back, and went on returning the number (`Ghosts.hasTakenItsEntriesBack`).
 
+A transaction that renumbered the own entry and then deleted it ended only that entry with natural keys, but both with ids (53002). `Draft.endsOnlyItsOwnEntry` now says so for either, and for the exams that the delete takes along.
+Of 240 generated histories of two peers, 50 failed before and none after.
+
 ## What is left
 
 Seeds are those of `LEDGER --with SHARED`.
 
 - A third peer's correction stays on an own row with an id that parts offline, until that peer is back (41077, 41467, 53311).
 - With a flat campus that has entered her too, the name that it repeats on her exams can stay with the wrong entry (41032, 41096).
-- A number from a third peer, then an entrant's own and its undo, leaves an exam under the first number (41226). On a diamond, two relays' numbers give one row where there should be two (30584), and an undo can end in a hold (30142).
-- If a third peer has renumbered both entries and the older one's campus types the first number back, the other can go back too (53026, 53093). A transaction that renumbers the own entry and then deletes it deletes both where deletes are accepted, or is held (53002).
+- On a diamond, two relays' numbers give one row where there should be two (30584), and an undo can end in a hold (30142).
+- If a third peer has renumbered both entries and the older one's campus types the first number back, the other can go back too (53026, 53093). The third peer's mark names only the older entry, which no longer answers to it, and the other changes sides until the last round.
 - Two campuses each renumber their student to one number, in a table that nothing refers to. A third peer's next number can then leave her under both.
 - A NULL that hid the other campus's grade stops hiding it when a third peer renumbers the student (30425). The undo of an accepted NULL brings back only the own value (30539).
 - An offline flat exam for a number that has passed on is held at home, but mappings read its name, so its campus shows that on the new owner's exams. The gathered claim could carry the noted parent, and be dropped where another has the number. That changes what the commonest mapping sends, and does not help a home with ids, so it was not built.

@@ -182,6 +182,12 @@ final class Draft {
                 && base.isShared();
     }
 
+    /** Whether it is deleted or gets another key after it has left the others, by itself or with its parent. */
+    boolean endsOnlyItsOwnEntry() {
+        return ((isDeleted || rel.naming() == null) && leavesOthers())
+                || (isDeletedByAction && goesWithAParentThatLeaves && base != null && base.isShared());
+    }
+
     /** Whether it only follows its parents to new numbers, as the entries that have noted those do by themselves. Each then keeps its own values. */
     private boolean isFollowedByOtherEntries() {
         Image row = requireNonNull(base);

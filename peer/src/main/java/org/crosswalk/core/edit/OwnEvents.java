@@ -101,7 +101,7 @@ final class OwnEvents {
         } else if (!met.isEmpty() || draft.isParting()) {
             draft.typeRepeatedValues();
         }
-        if (draft.leavesOthers() && draft.rel.naming() == null) {
+        if (draft.endsOnlyItsOwnEntry()) {
             Image.Piece own = requireNonNull(requireNonNull(draft.base).own());
             erase(draft.rel, own.key(), own.life().ownBirth(), Tau.NONE, Claim.STAYS_HERE | Claim.OWN_ROW_ALONE);
         } else if (draft.base != null && (draft.isDeleted || (draft.isMoved() && !draft.keepsItsAuthor()))) {
