@@ -95,6 +95,8 @@ But typing the old number lost them too, in 16 of 24 generated scenarios, so a r
 A transaction that renumbered the own entry and then deleted it ended only that entry with natural keys, but both with ids (53002). `Draft.endsOnlyItsOwnEntry` now says so for either, and for the exams that the delete takes along.
 Of 240 generated histories of two peers, 50 failed before and none after.
 
+The undo of an accepted NULL is refused, but with ids that check read only the own entry, so the other's value stayed away (30539). It now reads all entries.
+
 ## What is left
 
 Seeds are those of `LEDGER --with SHARED`.
@@ -104,6 +106,6 @@ Seeds are those of `LEDGER --with SHARED`.
 - On a diamond, two relays' numbers give one row where there should be two (30584), and an undo can end in a hold (30142).
 - If a third peer has renumbered both entries and the older one's campus types the first number back, the other can go back too (53026, 53093). The third peer's mark names only the older entry, which no longer answers to it, and the other changes sides until the last round.
 - Two campuses each renumber their student to one number, in a table that nothing refers to. A third peer's next number can then leave her under both.
-- A NULL that hid the other campus's grade stops hiding it when a third peer renumbers the student (30425). The undo of an accepted NULL brings back only the own value (30539).
+- A NULL that hid the other campus's grade stops hiding it when a third peer renumbers the student (30425).
 - An offline flat exam for a number that has passed on is held at home, but mappings read its name, so its campus shows that on the new owner's exams. The gathered claim could carry the noted parent, and be dropped where another has the number. That changes what the commonest mapping sends, and does not help a home with ids, so it was not built.
 - A laptop of format 11 that renumbers a visitor logs a delete and an insert. Its campus's regrade of her exam is then listed as orphaned. One of format 14 keeps the regrade. Both were tried by hand, on real peers.
