@@ -17,7 +17,7 @@ Today's `Cluster` then started on those stores, ran until it was quiet, and was 
 | 1 of `properties` | An accepted delete had spared a row that its author had seen. The row goes, with a regrade that was typed after the delete | Meant, but a user has seen that row |
 | 2 of `TRACERS` | A return that moved to another source was taken for an undo, so a title fell back to the earlier one | A bug, which only this comparison had found. Mended in `UndoneCopies` |
 
-An upgrade lists each row that it changes in `changed-by-upgrade.csv`. [A newcomer's id](bugs/an-upgrade-took-a-newcomers-id.md) was found by a fixture.
+An upgrade lists each row that it changes in `changed-by-upgrade.csv`. [A newcomer's id](bugs/an-upgrade-took-a-newcomers-id.md) was found by a fixture, and [a host's old number](bugs/a-pinned-child-moved-to-its-own-key.md) by random stories on real peers.
 
 ## Next
 

@@ -14,7 +14,10 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.crosswalk.core.migration.Migrations;
 import org.crosswalk.core.picture.Picture;
+import org.crosswalk.core.storage.Format;
+import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.lab.sim.Host;
@@ -177,7 +180,7 @@ final class UpgradePoint {
             if (disk.isEmpty()) {
                 cluster.host(peer).wipe();
             } else {
-                cluster.host(peer).upgrade(store(disk));
+                upgrade(cluster.host(peer), store(disk));
             }
         });
         backend.befall(point.up().stream().sorted().toList(), Backend.Event.START);
@@ -186,6 +189,17 @@ final class UpgradePoint {
             cluster.runUntilQuiet();
         }
         upgraded = Contents.of(backend);
+    }
+
+    /** A store that names its meaning is of a format that is migrated in place. */
+    private static void upgrade(Host host, MemoryStore old) {
+        if (new Batch(old).hasNone(Format.MEANING_OF_STORE)) {
+            host.upgrade(old);
+        } else {
+            Migrations.run(old);
+            old.sync();
+            host.restore(old);
+        }
     }
 
     private boolean restoresOldBackups(Sentence sentence) {
@@ -198,7 +212,7 @@ final class UpgradePoint {
         return true;
     }
 
-    private static Store store(List<byte[]> keysAndValues) {
+    private static MemoryStore store(List<byte[]> keysAndValues) {
         MemoryStore store = new MemoryStore();
         store.write(Lists.partition(keysAndValues, 2).stream()
                 .map(pair -> new Store.Write(pair.getFirst(), pair.getLast()))

@@ -42,6 +42,20 @@ class UpgradePointTest {
                 .allMatch(result -> result.verdict() == Verdict.AS_RETYPED && mayDiffer.contains(result.line()));
     }
 
+    static List<Path> recordingsOfFormat14() throws IOException {
+        return Recording.filesIn(FOLDER.resolve("ddbad5c7"));
+    }
+
+    /** Each has the disks that ddbad5c7 left at the scenario's line "The upgrade is here". */
+    @ParameterizedTest
+    @MethodSource("recordingsOfFormat14")
+    void aNumberThatAHostGaveUnderFormat14PassesToANewcomer(Path file) throws IOException {
+        assertThat(new UpgradeJudge(Recording.read(file)).judge(UpgradePoint.Moment.AT_REST))
+                .filteredOn(result -> result.verdict() != Verdict.NOT_JUDGED)
+                .extracting(UpgradeJudge.Result::verdict)
+                .containsExactly(Verdict.SAME);
+    }
+
     /** The old release logged an accepted delete beside an insert just as one that was not accepted, which must erase nothing. */
     @Test
     void anUpgradeCannotTellWhetherTheDeleteBeforeAResitWasAccepted() throws IOException {

@@ -318,7 +318,23 @@ final class Drafts {
                             && !child.typed.get(column)
                             && isItsName.test(child.base.winner(column).value())
                             && !(parent.base != null && parent.base.isParentOf(child.base.winner(column))))
-                    .forEach(child -> child.pinned.set(column));
+                    .forEach(child -> pin(child, column));
+        }
+    }
+
+    /**
+     * The echo that has respelled an own child's reference may have corrected the rest of its key too, to the values that it has. Those are pinned as well, or
+     * the child would count as moved to the key that it is stored under, and show nowhere.
+     */
+    private void pin(Draft child, int column) {
+        child.pinned.set(column);
+        Rel rel = child.rel;
+        if (child.base instanceof Image base && base.own() instanceof Image.Piece own) {
+            Arrays.stream(rel.key)
+                    .filter(other -> base.winner(other).isCorrection()
+                            && base.winner(other).value().equals(own.key().get(rel.keyPlace[other]))
+                            && base.values()[other].equals(child.values[other]))
+                    .forEach(child.pinned::set);
         }
     }
 
