@@ -11,3 +11,18 @@
 **Fix.** An insert says whether it was made since format 15, by the value of its support, and only such a newcomer gets a new id. A moment of upgrade in each peer's log would not do for a disk that is lost before its upgrade, and a mark on the fill would leave all old fills to pass on for ever.
 
 **Test.** `UpgradedIdsTest`. The stores that ddbad5c7 leaves after each of its 897 scenarios were also opened with the new meaning, and their tables and holds compared.
+
+## A newcomer's exam
+
+This is still open. Bob gets the number of Ann, who was deleted, and a new placeholder. But if no value of his exam differs from hers, it keeps the id that a host had filled in for hers. An enrolment has no such values at all.
+The contract does not allow that: an update of a derived row "never shows in a later row that reuses the key".
+
+A cure of twenty lines in `IdChoice.wasFilledForAnother` also compares the parents that the two exams name. It passes `4-a-newcomers-exam-gets-no-id-that-was-filled-for-another`, and an Ann who is entered again as she was keeps both ids.
+It is on the branch `newcomers-exam-id`, and was left out, since it breaks the invariant above. Stores were written without the cure, marked as of format 15, and opened with it:
+
+| the host had | after the upgrade |
+|---|---|
+| entered an appeal for his exam, under that id | Ann's delete and Bob's insert are held |
+| corrected that id | his exam has a placeholder again |
+
+The cure needs an insert to say that it was made since format 16, as it now says of format 15. That is a change of the stored form.
