@@ -64,11 +64,16 @@ They read the course once, when its first exam comes, so all that they make of i
 
 Promise 2 lets the others go on, so this hold stays a bug, the lesser one. The oracle follows the engine here, and not the contract.
 
+## A doubt that the engine slept through
+
+Seed 931322 maps a table to itself with two equalities that contradict each other. The contradiction was not the cause. One reason for a binding ended in the round in which another row gave the very same one.
+`Doubt` tells reasons by their source, so the sequential run, which steps everything, doubted the binding. `State.looksLike` did not, so the engine never woke it. It now compares the sources of a binding's reasons too.
+The other way, a `Doubt` that ignores sources, would let a reason that rests on the equality take the place of the one that had shown it.
+
 ## Not cured
 
 - **A flat campus merges a student into her duplicate's number, and then gives hers to another.** The host's own exam passes to him, and the oracle does not object: it looks like an exam that is moved to an existing course.
 - **A host gives a visitor a number after her visit has ended unheard, and home gives that to a student whom no mapped value tells from her** (`simulate --only 920428`). The host's exam shows under that one.
 - **An exam for a student who was renumbered and then deleted at her home** can arrive there under her first number, and join that number's next owner (`simulate --only 910589`). Probably the deleted own row leaves no ghost under that number to compare with.
-- **A table that is mapped to itself with two equalities that contradict each other** ends otherwise than the sequential run (`simulate --with self_mappings,many_to_one,checks,several_heads,invented_ids --without campuses,hot_rows --only 931322`). The runs part at a binding that is doubted. It is not traced.
 - **The delete of an own row leaves it there** in `simulate --only 940317`, where another with an invented key has become one with it. It is not traced.
 - **An exam that gives its course other credits** while a campus is away: [the trials](bugs/stuck-exam-changes-its-course.md) still stand.

@@ -33,6 +33,22 @@ record Doubt(int seen, int until) {
         return until != 0 && (round > until || all == seen) ? this : new Doubt(all, round + ROUNDS);
     }
 
+    /** A reason that another row gives in the place of the first is a lost one, although the binding reads the same. */
+    static boolean haveSameReasons(State one, State other) {
+        return hasReasonsOf(one, other) && hasReasonsOf(other, one);
+    }
+
+    private static boolean hasReasonsOf(State binding, State other) {
+        for (Statement input : other.inputs) {
+            if (input.claim().cell(Binding.FOUND) instanceof Cell reason
+                    && !(binding.statementOf(input.source()) instanceof Statement same
+                            && reason.equals(same.claim().cell(Binding.FOUND)))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static List<Cell> reasons(State binding) {
         return binding.inputs.stream()
                 .map(input -> input.claim().cell(Binding.FOUND))
