@@ -70,10 +70,14 @@ Seed 931322 maps a table to itself with two equalities that contradict each othe
 `Doubt` tells reasons by their source, so the sequential run, which steps everything, doubted the binding. `State.looksLike` did not, so the engine never woke it. It now compares the sources of a binding's reasons too.
 The other way, a `Doubt` that ignores sources, would let a reason that rests on the equality take the place of the one that had shown it.
 
+## A delete that only withdrew an id
+
+Seed 940317 looked exotic, and was plain use. The delete of an own course that is one with a placeholder's only withdraws the id. If a neighbour had given that placeholder the same id, by an insert or a fill, nothing changed for readers.
+Such a delete now hides the course, as it would without the own entry.
+
 ## Not cured
 
 - **A flat campus merges a student into her duplicate's number, and then gives hers to another.** The host's own exam passes to him, and the oracle does not object: it looks like an exam that is moved to an existing course.
 - **A host gives a visitor a number after her visit has ended unheard, and home gives that to a student whom no mapped value tells from her** (`simulate --only 920428`). The host's exam shows under that one.
 - **An exam for a student who was renumbered and then deleted at her home** can arrive there under her first number, and join that number's next owner (`simulate --only 910589`). Probably the deleted own row leaves no ghost under that number to compare with.
-- **The delete of an own row leaves it there** in `simulate --only 940317`, where another with an invented key has become one with it. It is not traced.
 - **An exam that gives its course other credits** while a campus is away: [the trials](bugs/stuck-exam-changes-its-course.md) still stand.

@@ -16,7 +16,7 @@ import org.crosswalk.model.value.Value;
 
 /** Finds the lives that a delete ends, each with the latest support that its author saw, or 0 if nothing is to be deleted elsewhere. */
 record Deletion(Rows rows, Visibility visibility, Constraints constraints, Tables shown, Tables all) {
-    /** Deleting a row with an own id only withdraws that id, unless the children that know it by a placeholder are gone, or its author has known it as one row. */
+    /** Deleting a row with an own id only withdraws that id, unless the children that know it by a placeholder are gone, its author has known it as one row, or others give it that id too. */
     void forEachPart(Draft draft, Image row, BiConsumer<Image.Piece, Tau> erase) {
         boolean travels = draft.isDeleted || row.own() == null;
         Tau latest = latestInsert(row);
@@ -30,7 +30,10 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
                     && !(draft.isDeleted && (draft.isRecognised || (draft.isDeletedByAction && row.isShared())))
                     && !id.isReal()
                     && !part.equals(row.own())
-                    && !(draft.isDeleted && (isPartedByAHiddenOne(id) || draft.released.contains(id)))
+                    && !(draft.isDeleted
+                            && (isPartedByAHiddenOne(id)
+                                    || draft.released.contains(id)
+                                    || hasItsIdFromOthersToo(row, id)))
                     && !(travels && hasHiddenChild(draft.rel, part.key()));
             if (part.takesEdits() && !staysNamed) {
                 erase.accept(
@@ -70,6 +73,15 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
     /** Readers keep such a binding until that transaction shows, and so would keep the row under its deleted id. */
     private boolean isPartedByAHiddenOne(Value placeholder) {
         return !all.binding.resolve(placeholder).equals(shown.binding.resolve(placeholder));
+    }
+
+    /** To withdraw the own id would then leave the row as it is. An id that has only come round from here goes with the own entry. */
+    private boolean hasItsIdFromOthersToo(Image row, Value placeholder) {
+        return row.own() instanceof Image.Piece own
+                && shown.binding.toldId(placeholder) instanceof Cell told
+                && told.value().equals(own.key().getFirst())
+                && (told.author().origin() != own.life().ownBirth().origin()
+                        || own.life().entries().size() > 1);
     }
 
     private boolean hasHiddenChild(Rel rel, List<Value> key) {

@@ -329,6 +329,21 @@ public final class Binding {
         return fills.isEmpty() || clash(id) != null ? null : fills.getFirst();
     }
 
+    /** The fill or the neighbour's offer by which it would have a real id if no row here had its name; or null. */
+    public @Nullable Cell toldId(Value placeholder) {
+        Value value = placeholder;
+        for (int hops = 0; hops < MOST_HOPS && Unknown.canBeBound(value); hops++) {
+            List<Cell> fills = fills(value);
+            if (fills.isEmpty()) {
+                break;
+            } else if (fills.getFirst().value().isReal()) {
+                return fills.getFirst();
+            }
+            value = fills.getFirst().value();
+        }
+        return null;
+    }
+
     /** What {@link #FOUND} holds for a value. */
     Cell offer(Cell by) {
         return new Cell(
