@@ -75,6 +75,9 @@ The other way, a `Doubt` that ignores sources, would let a reason that rests on 
 Seed 940317 looked exotic, and was plain use. The delete of an own course that is one with a placeholder's only withdraws the id. If a neighbour had given that placeholder the same id, by an insert or a fill, nothing changed for readers.
 Such a delete now hides the course, as it would without the own entry.
 
+With mappings both ways the neighbour may only repeat the own id, and the course then kept it until that neighbour had heard. Hiding it would make a delete's meaning depend on whether the echo has come.
+So the placeholder stands for itself meanwhile, as it does when the own row gets another name (`Directory.isWithdrawn`).
+
 ## Not cured
 
 - **A flat campus merges a student into her duplicate's number, and then gives hers to another.** The host's own exam passes to him, and the oracle does not object: it looks like an exam that is moved to an existing course.

@@ -117,7 +117,10 @@ final class Directory {
                     .min(this::compareHolders)
                     .orElse(null);
         }
-        if (own != null && holder != null && idOf(holder).equals(id) && hasLeft(unbound.binding.fill(id), own)) {
+        if (own != null
+                && holder != null
+                && idOf(holder).equals(id)
+                && (hasLeft(unbound.binding.fill(id), own) || isWithdrawn(unbound.binding.fill(id)))) {
             bind(id, Binding.FOUND, Cell.bare(id, Tau.NONE, Route.EMPTY), () -> false);
         }
         if (holder == null
@@ -157,6 +160,17 @@ final class Directory {
                         .mapToObj(other::winner)
                         .anyMatch(name ->
                                 name.verb() == Cell.Verb.UPDATE && name.route().size() == 1);
+    }
+
+    /** Whether a neighbour offers the id of an own row that has been deleted here since. That too stands only until the neighbour hears. */
+    private boolean isWithdrawn(@Nullable Cell offer) {
+        return offer != null
+                && offer.isInsert()
+                && offer.value().isReal()
+                && offer.author().origin() == plan.self
+                && world.state(rel, List.of(offer.value())).lives(rel).stream()
+                        .limit(1)
+                        .anyMatch(latest -> latest.isDeleted && latest.isOnlyOwn());
     }
 
     /** Whether one row takes a name that the other has given up, and has only by copies on longer routes. */
