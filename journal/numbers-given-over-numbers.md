@@ -59,6 +59,13 @@ A mapping of exams to a peer with ids must name the student. If no mapping from 
 | The name carries the note of the reference, in `Cell.parents` | Counted claims drop it, and mappings would pass it on as that of a reference |
 | **The name carries the parent's birth in `Cell.saw`** | Chosen. No mapping passes that on, and no stored form changes. Such a name neither starts a row beside that entry nor competes with its number |
 
+## An id that a late row takes away
+
+In seed 40035 an offline laptop enters a course and corrects its code, and its campus then enters another under the first code. We had read that as two entries that are one. They never are.
+A third peer shows the campus's course with the code's first id, and an exam is written for that. By the order of stamps the laptop's course has taken that id along.
+The exam named its parent's birth, but only a row that had had another name was listed by birth. Now a row that comes after another under one code is listed too.
+Asking the directory from each child was not built, since it adds a read to every exam.
+
 ## Wrong guesses
 
 - An undo of a value was first also logged under the row's later keys. That ended the echo, but nothing there had the value before it. `UnansweredUndos` already knew that value, and had only missed rows that follow a parent at this peer.
@@ -78,4 +85,4 @@ The last column includes other work of the same day, with which 30212 came. 4012
 - **A relay keeps an undone number until home has answered,** since a take-back goes nowhere. Within one transaction that lets two rows meet, and a return that is missing for a hop can then start a wave round a triangle that ends wrong.
   Steps, with `a by_code, b serial, c natural` in a triangle: b enters R1 and renames her R4; a renames her R5 and enters an exam; b enters another R1; c renames that one R7 and R5 to R1 in one transaction, and undoes it. A swap that a laptop undoes can likewise cost a filled id (listed as an orphan), or a student whose number a third campus had corrected. The cure is probably a return that the key under which a number was typed gives steadily, wherever the row is.
 - A peer with ids that gives a number, gives the former one back and undoes both offline sees her first number (`LEDGER --without SHARED,FLAT --with OTHERS_NAMES` 30254). The name between is no longer in any item.
-- An exam follows the wrong course if an offline laptop has entered and renamed a course under the code that its campus then enters (40035 above). Two entries are one there in the order of stamps.
+- A fill names an id and no birth. In `an-exam-stays-with-its-course-when-a-laptop-has-had-that-code`, `a: id course C2` in place of the exam leaves C2 without that id.

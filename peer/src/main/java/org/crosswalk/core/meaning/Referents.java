@@ -54,6 +54,7 @@ final class Referents {
                     || hasLostAnEntry
                     || hasMerged
                     || life.isMoved()
+                    || mayHaveHadAnotherId(rel, item, life)
                     || life.statements.getFirst().isOwnUnderACorrectedKey()) {
                 entries = Stream.concat(entries.stream(), life.births.stream().map(Rel::entryOfBirth))
                         .distinct()
@@ -61,6 +62,16 @@ final class Referents {
             }
         }
         return entries;
+    }
+
+    /** Whether an earlier row may have taken the id of its code away. Until that was heard of here, this one showed with that id, and children were written for it. */
+    private static boolean mayHaveHadAnotherId(Rel rel, State item, Life life) {
+        return rel.naming != null
+                && item.lives(rel).stream()
+                        .anyMatch(earlier -> earlier.left.isAtMost(life.since)
+                                && !earlier.isDeleted
+                                && earlier.isEntered()
+                                && !earlier.isSameRow(life));
     }
 
     /** A cell's values, each with the present name of its parent. */
