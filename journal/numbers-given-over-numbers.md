@@ -66,6 +66,19 @@ A third peer shows the campus's course with the code's first id, and an exam is 
 The exam named its parent's birth, but only a row that had had another name was listed by birth. Now a row that comes after another under one code is listed too.
 Asking the directory from each child was not built, since it adds a read to every exam.
 
+## The undo of a passed number is refused where two rows could meet
+
+Seed 40122 had been listed as rare, and as needing ids. It is neither. We drew small histories of two students, up to two earlier numbers each, one swap or passed number, and its undo.
+Of at most 500, 12 lost a student, an exam or an id, three of them without ids, and none on a pair or a line. In all 12 the swap itself was right, and so was typing the numbers back.
+
+| the undo is refused on a circle of peers, if | left wrong, in a fresh draw |
+|---|---|
+| the taker's number had been corrected | 6 of 515: five on one-way rings, one where the giver's had been |
+| either number had been, or the taker's home is far round a one-way ring | 1 of 300, with a laptop as the home; three more were wrong before the undo |
+| **either number had been, or the taker's home is beyond a relay** (`PassedNumbers`) | none of those 19 |
+
+That also refuses undos that would have gone well. `an-undone-swap-leaves-a-corrected-number-in-a-triangle` is one, and now only shows that the swap stays whole. The ledger lets these be refused.
+
 ## Wrong guesses
 
 - An undo of a value was first also logged under the row's later keys. That ended the echo, but nothing there had the value before it. `UnansweredUndos` already knew that value, and had only missed rows that follow a parent at this peer.
@@ -82,7 +95,8 @@ The last column includes other work of the same day, with which 30212 came. 4012
 
 ## What is left
 
-- **A relay keeps an undone number until home has answered,** since a take-back goes nowhere. Within one transaction that lets two rows meet, and a return that is missing for a hop can then start a wave round a triangle that ends wrong.
+- **A relay keeps an undone number until home has answered,** since a take-back goes nowhere. That is why the undos above are refused. Within one transaction that lets two rows meet, and a return that is missing for a hop can then start a wave round a triangle that ends wrong.
   Steps, with `a by_code, b serial, c natural` in a triangle: b enters R1 and renames her R4; a renames her R5 and enters an exam; b enters another R1; c renames that one R7 and R5 to R1 in one transaction, and undoes it. A swap that a laptop undoes can likewise cost a filled id (listed as an orphan), or a student whose number a third campus had corrected. The cure is probably a return that the key under which a number was typed gives steadily, wherever the row is.
 - A peer with ids that gives a number, gives the former one back and undoes both offline sees her first number (`LEDGER --without SHARED,FLAT --with OTHERS_NAMES` 30254). The name between is no longer in any item.
 - A fill names an id and no birth. In `an-exam-stays-with-its-course-when-a-laptop-has-had-that-code`, `a: id course C2` in place of the exam leaves C2 without that id.
+- A host's swap can misplace an exam with no undo, also at fdfa3405. With `a natural, b natural, c surrogate, d natural` in a line: d enters R1, and c an exam for her; c enters R2, and b an exam for him in that course; a swaps the numbers in one transaction. R1 then has no exam. Three transactions end right.
