@@ -121,12 +121,17 @@ final class Flight {
 
     /** Times each edit by the last of its own registries. One that is excused at all but its origin is not timed. */
     void record() {
+        SlowestEdits.Slow slowest = null;
         for (Transaction.Effect effect : effects) {
             Reach reach = effect.reach();
             long last = EXCUSED;
+            int lastCampus = origin;
             for (int place = 0; place < reach.size(); place++) {
-                if (reach.campus(place) != origin || reach.size() == 1) {
-                    last = Math.max(last, stoppedNanos[Arrays.binarySearch(registries, reach.campus(place))]);
+                int campus = reach.campus(place);
+                long stopped = stoppedNanos[Arrays.binarySearch(registries, campus)];
+                if ((campus != origin || reach.size() == 1) && stopped > last) {
+                    last = stopped;
+                    lastCampus = campus;
                 }
             }
             if (last == RUNNING) {
@@ -138,7 +143,14 @@ final class Flight {
                 if (last - dueNanos > Lane.PROMISED.toNanos()) {
                     lane.longWaits.add(Range.closed(dueNanos, last));
                 }
+                if (slowest == null || last > slowest.endNanos()) {
+                    slowest = new SlowestEdits.Slow(
+                            answer.transaction(), effect.kind(), origin, lastCampus, dueNanos, answeredNanos, last);
+                }
             }
+        }
+        if (slowest != null) {
+            lane.slowestEdits.note(slowest);
         }
     }
 }

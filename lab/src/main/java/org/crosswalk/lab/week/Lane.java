@@ -28,6 +28,8 @@ final class Lane {
     /** The longest time from when due until shown, by the index of the edit's origin. */
     final Map<Integer, Long> slowestByOrigin = new HashMap<>();
 
+    final SlowestEdits slowestEdits = new SlowestEdits();
+
     volatile long lastEndNanos = Long.MIN_VALUE;
 
     /** An edit has shown everywhere so long after its answer, and so long after it was due to be sent. */

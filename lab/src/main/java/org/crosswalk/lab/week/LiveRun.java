@@ -214,6 +214,7 @@ final class LiveRun {
         Spread slowest = new Spread();
         live.slowestByOrigin.forEach((origin, nanos) -> slowest.note(registers.consortium.campus(origin), nanos / 1e9));
         report.figure("each origin's slowest edit", slowest.summary());
+        live.slowestEdits.report(registers.consortium, meter, report);
         Spread finishes = new Spread();
         watcher.lastArrivals.forEach((campus, nanos) -> finishes.note(campus, meter.secondOf(nanos)));
         report.figure("each shows its last edit after", finishes.summary());

@@ -57,6 +57,21 @@ class TrackerTest {
     }
 
     @Test
+    void theFiveSlowestEditsAreNamedWithTheirLastRegistries() {
+        for (int ms : List.of(300, 700, 100, 500, 200, 600, 400)) {
+            answer(correction(0, null), "t" + ms, "1", 10);
+            tracker.shown("t" + ms, ms == 600 ? far : near, 20 * MS);
+            tracker.shown("t" + ms, ms == 600 ? near : far, ms * MS);
+        }
+
+        assertThat(lane.slowestEdits.all())
+                .extracting(SlowestEdits.Slow::transaction)
+                .containsExactly("t700", "t600", "t500", "t400", "t300");
+        assertThat(lane.slowestEdits.all().get(1))
+                .isEqualTo(new SlowestEdits.Slow("t600", Kind.CORRECTION, home, near, 0, 10 * MS, 600 * MS));
+    }
+
+    @Test
     void aSlowAnswerCountsFromWhenTheEditWasDue() {
         Transaction transaction = correction(0, null);
         transaction.dueNanos = 1_000 * MS;
