@@ -61,6 +61,30 @@ A row has the edits of the ghost that any of its supports has left last (`Succes
 
 Most of it is one local step and one reader's entry for each noted reference. Both could go: a parent's new name could wake its children through their foreign key's index, and a new child need only be stepped if its parent is listed as renamed.
 
+### Grading week with new numbers is void
+
+`week --peers 300 --rows 2000000 --rate 5000 --seconds 120 --seed 48213`, with and without `--renumber`, on the peers of 966ed79c. Each ran once, straight after its load, on one virtual machine with 32 AMD EPYC cores that ran nothing else.
+With the option, 1,200 students got a new number. Three campuses were offline, and 247 of the numbers came while a host was. Edits that lay behind that outage are not timed.
+
+| | `--renumber`, run first | without | must |
+|---|---|---|---|
+| the slowest edit, from when it was due | **26.8 s, so it is void** | 3.2 s | 10 s |
+| p50; p99; p99.9 | 3.0; **16.1**; 20.3 s | 0.86; 1.98; 2.4 s | p99 2 s |
+| acknowledged, p99 | **5,304 ms** | 247 ms | 250 ms |
+| rows that differ | none of 4,290,532 | none of 4,292,020 | none |
+| deliveries lost; queries failed | 0; 0 | 0; 0 | none |
+| held with nothing missing | 5.2% | no outage | 10% |
+| µs a derived row: in the run; in the load | 1,687; 538 | 1,200; 419 | |
+| seconds of a core: engines; compilers; collector | 3,067; 642; 172 | 2,687; 85; 61 | |
+| idle cores | 0.9 | 4.0 | |
+| turns over a second | 480 | 0 | |
+| memory; disk, afterwards | 61.8; 6.4 GiB | 57.3; 5.8 GiB | |
+
+**The rows are right, and the cores ran out.** Every kind of edit was about as late, and the five slowest were new grades that were due between seconds 94 and 103. The long turns queued for a core for five sixths of their work.
+The engines took 23% more for each derived row, but the compilers added more than they did. We guess that strained peers began to [optimise their code](optimising-a-crowd.md), which strained the others. That was not tested.
+
+These two runs do not say what new numbers alone cost. The option also brings the outage and the cascades, and its run came first on that machine, where even the load took 28% more for a row. Next: repeat both in the other order, and run `--offline 1` without new numbers.
+
 ## What is left
 
 - **Little code has gone.** `PassedKeys`, `Following`, the pins of `Drafts` and `TakeOvers` still serve the references without a note: those of earlier logs, those without a cascade, and gathered parents. `TakeOvers` also serves a new key for another peer's exam.
