@@ -113,6 +113,15 @@ public final class PeerClient {
         }
     }
 
+    public boolean refusesToken() {
+        try {
+            problem();
+            return false;
+        } catch (IOException e) {
+            return e instanceof ApiException refusal && refusal.status() == 401;
+        }
+    }
+
     /** Why the peer takes no edits, or nothing if it does. It throws unless the peer {@link #answers}. */
     public String problem() throws IOException {
         try {

@@ -120,7 +120,7 @@ public final class Starter {
             List<String> options = shares.options(peer.name(), shared);
             String main = options.containsAll(Compilers.OPTIONS) ? CrowdMain.class.getName() : ProgramFiles.MAIN_CLASS;
             process = peer.start(networkFolder, options, shares.niceness(peer.name()), main);
-            await(peer, shares.isCrowd() ? () -> peer.isWaiting(logged) : client::answers, process::isAlive);
+            await(peer, client, shares.isCrowd() ? () -> peer.isWaiting(logged) : client::answers, process::isAlive);
         } finally {
             slots.release();
             unprepared.countDown();
@@ -143,21 +143,24 @@ public final class Starter {
     /** Returns false if the process ends first. */
     static boolean awaitAnswer(Background peer, PeerClient client, BooleanSupplier alive)
             throws IOException, InterruptedException {
-        return await(peer, client::answers, alive);
+        return await(peer, client, client::answers, alive);
     }
 
-    private static boolean await(Background peer, Condition condition, BooleanSupplier alive)
+    private static boolean await(Background peer, PeerClient client, Condition condition, BooleanSupplier alive)
             throws IOException, InterruptedException {
         long beganNs = System.nanoTime();
-        Patience patience = new Patience(peer::processorTime);
+        // A peer that refuses the token has finished starting, and computes only because it is asked.
+        Patience patience = new Patience(() -> client.refusesToken() ? Duration.ZERO : peer.processorTime());
         while (alive.getAsBoolean()) {
             if (condition.holds()) {
                 return true;
             }
             Duration waited = Duration.ofNanos(System.nanoTime() - beganNs);
             if (patience.endsAfter(waited)) {
-                throw new IOException(
-                        "it runs, but has not answered in " + waited.toSeconds() + " s (see " + peer.log() + ")");
+                String what = client.refusesToken()
+                        ? "refuses the token in this network's folder"
+                        : "has not answered in " + waited.toSeconds() + " s";
+                throw new IOException("it runs, but " + what + " (see " + peer.log() + ")");
             }
             Thread.sleep(POLL);
         }
