@@ -1,9 +1,5 @@
 package org.crosswalk.core.edit;
 
-import com.google.common.graph.Graph;
-import com.google.common.graph.GraphBuilder;
-import com.google.common.graph.Graphs;
-import com.google.common.graph.MutableGraph;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,7 +13,6 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.replay.Change;
-import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
@@ -29,7 +24,7 @@ final class PassedNumbers {
     private final Plan plan;
     private final World world;
     private final Tau target;
-    private final Map<Rel, Graph<String>> linksByTable = new HashMap<>();
+    private final Map<Rel, PeerCircles> circlesByTable = new HashMap<>();
 
     PassedNumbers(Plan plan, World world, Tau target) {
         this.plan = plan;
@@ -67,8 +62,8 @@ final class PassedNumbers {
         if (!isCorrected && home == plan.self) {
             return false;
         }
-        Graph<String> links = linksByTable.computeIfAbsent(taker.rel(), this::linksFrom);
-        return hasCircle(links) && (isCorrected || isBeyondARelay(links, plan.peerName(home)));
+        PeerCircles circles = circlesByTable.computeIfAbsent(taker.rel(), rel -> new PeerCircles(plan, rel));
+        return circles.exist() && (isCorrected || circles.needARelayTo(home));
     }
 
     /** Whether its rows stay themselves under a new name, and take none of that from a parent. */
@@ -92,41 +87,13 @@ final class PassedNumbers {
         return List.of(row.rel(), values);
     }
 
+    /** Once its home has given it a new id, a row only needs that correction. */
     private static boolean hasCorrectedNumber(Image row) {
+        int home = row.life().birth().origin();
         return Arrays.stream(name(row.rel()))
                 .mapToObj(row::winner)
                 .anyMatch(cell -> cell.isCorrection()
-                        || cell.author().origin() != row.life().birth().origin());
-    }
-
-    /** Between the peers that get the rows of this table. */
-    private Graph<String> linksFrom(Rel rel) {
-        MutableGraph<String> links = GraphBuilder.directed().build();
-        links.addNode(plan.peerName(plan.self));
-        for (Mapping mapping : plan.network.mappings()) {
-            if (!mapping.source().equals(mapping.target())
-                    && getsRowsOf(rel, mapping.source(), mapping.body())
-                    && getsRowsOf(rel, mapping.target(), mapping.head())) {
-                links.putEdge(mapping.source(), mapping.target());
-            }
-        }
-        return links;
-    }
-
-    /** Of three or more peers, whichever way its links go. */
-    private static boolean hasCircle(Graph<String> links) {
-        MutableGraph<String> neighbours = GraphBuilder.undirected().build();
-        links.edges().forEach(link -> neighbours.putEdge(link.source(), link.target()));
-        return Graphs.hasCycle(neighbours);
-    }
-
-    private boolean isBeyondARelay(Graph<String> links, String home) {
-        String self = plan.peerName(plan.self);
-        return !links.hasEdgeConnecting(self, home)
-                && Graphs.reachableNodes(links, self).contains(home);
-    }
-
-    private boolean getsRowsOf(Rel rel, String peer, List<Mapping.Atom> atoms) {
-        return atoms.stream().anyMatch(atom -> plan.atlas.supports(rel.id, plan.id(peer, atom.table())));
+                        || cell.author().origin() != home
+                        || cell.needs().stream().anyMatch(edit -> edit.origin() != home));
     }
 }
