@@ -100,3 +100,5 @@ The last column includes other work of the same day, with which 30212 came. 4012
 - A peer with ids that gives a number, gives the former one back and undoes both offline sees her first number (`LEDGER --without SHARED,FLAT --with OTHERS_NAMES` 30254). The name between is no longer in any item.
 - A fill names an id and no birth. In `an-exam-stays-with-its-course-when-a-laptop-has-had-that-code`, `a: id course C2` in place of the exam leaves C2 without that id.
 - A host's swap can misplace an exam with no undo, also at fdfa3405. With `a natural, b natural, c surrogate, d natural` in a line: d enters R1, and c an exam for her; c enters R2, and b an exam for him in that course; a swaps the numbers in one transaction. R1 then has no exam. Three transactions end right.
+- Leaving a number a correction when its row gets a new id (bc0790a7) lost it on a square: the return for the old id ends before that for the new one begins, and a relay then flips between the two numbers (`a-new-id-keeps-a-number-from-the-far-side-of-a-square`).
+  So a number from beyond a relay, among peers with a circle, is again taken along as home's own, as at fdfa3405. Its author's undo does not reach it. Of 14 small networks, 3 lost the number before; now none does, and 12 keep it after an undo, against 14 at fdfa3405.

@@ -446,7 +446,7 @@ final class OwnEvents {
                         || (isOwn && rel.naming() != null && !draft.hasTyped(rel.naming())));
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
-                .filter(cell -> !isOwn || !cell.hasComeHome())
+                .filter(cell -> !isOwn || !cell.hasComeHome() || isNumberFromAfar(rel, column, cell))
                 .findFirst()
                 .orElse(null);
         if (old == null || old.kind() == Cell.Kind.DEFAULT) {
@@ -457,6 +457,15 @@ final class OwnEvents {
         Cell.Verb verb = isOwn && !old.isInsert() && rel.isName(column) ? Cell.Verb.UPDATE : Cell.Verb.INSERT;
         Cell repeated = cell(value, verb, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()));
         return Seen.asBefore(isSameRow ? repeated.asOldAs(old) : repeated, old).takenAlong();
+    }
+
+    /** Such a correction would not follow a new id in time. A relay on a circle then flips between the two numbers, and the correction is lost. */
+    private boolean isNumberFromAfar(Rel rel, int column, Cell correction) {
+        if (!rel.isName(column) || rel.isReference[column] || correction.route().size() <= 2) {
+            return false;
+        }
+        PeerCircles circles = new PeerCircles(plan, rel);
+        return circles.needARelayTo(correction.author().origin()) && circles.exist();
     }
 
     /** A NULL that was typed before the move, or with it, goes on hiding what it hid. */
