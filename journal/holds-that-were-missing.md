@@ -29,6 +29,20 @@ We first let the oracle go: a flat campus's new number looks just like a student
 Holding the new number was not enough. The newcomer merged with the row that the hold keeps, and Ada's exams showed with Bo's name. So it waits too, as an entered newcomer does.
 **The price:** if a course's only exam is moved to a new course, and that is held or leaves an own exam behind, the next exam of the old course is held too.
 
+## A gathered student who is merged
+
+We had only reasoned that a host's exam passes on when a flat campus moves Ada's exams to her duplicate and gives her number to Bo. Played, it did.
+
+| option | why not, or what came of it |
+|---|---|
+| She is another if her last exams live on under another parent | On paper. An exam with an id is not listed by birth when it changes its student, and a delete of her exams would still pass the host's on |
+| **She is another if a value tells her from the next one, and the same campus reuses the number** | Chosen. It is the rule for entered students, and the newcomer waits as after a new number |
+
+**The price:** a course whose last exam goes, and which comes again with another title, no longer lifts the hold for a host's own exam.
+
+Three forms are left. We played the first two, and they still go wrong. With the merge and the newcomer in one transaction, the row seems only to change its name.
+An exam that the host enters later, unheard, has noted no parent, since a gathered one comes back under another birth. And without a value that differs, the rule sees nothing.
+
 ## Two starts in one round
 
 `a-laptop-repeats-exams-of-a-recoded-course` ended otherwise than the sequential run. We had guessed at a speaker that is not woken. Waking every speaker at every change made no difference.
@@ -66,7 +80,6 @@ Promise 2 lets the others go on, so this hold stays a bug, the lesser one. The o
 
 ## Not cured
 
-- **A flat campus merges a student into her duplicate's number, and then gives hers to another.** The host's own exam passes to him, and the oracle does not object: it looks like an exam that is moved to an existing course.
 - **A host gives a visitor a number after her visit has ended unheard, and home gives that to a student whom no mapped value tells from her** (`simulate --only 920428`). The host's exam shows under that one.
 - **An exam for a student who was renumbered and then deleted at her home** can arrive there under her first number, and join that number's next owner (`simulate --only 910589`). Probably the deleted own row leaves no ghost under that number to compare with.
 - **A table that is mapped to itself with two equalities that contradict each other** ends otherwise than the sequential run (`simulate --with self_mappings,many_to_one,checks,several_heads,invented_ids --without campuses,hot_rows --only 931322`). The runs part at a binding that is doubted. It is not traced.

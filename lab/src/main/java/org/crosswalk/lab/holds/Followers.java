@@ -239,19 +239,26 @@ record Followers(Reading reading) {
                 && (real == null || !real.births().has(seen.birth()));
     }
 
-    /** Whether the gathered row that readers see under its key had gone, as its rows began another. */
+    /** Whether the gathered row that readers see under its key had gone, as its rows began another, or for one that a value tells from it. */
     private boolean followsANewNumber(Input input) {
         Rel rel = input.item().rel();
         Life seen = requireNonNull(rowBefore(input, reading.shown()));
         return rel.isParent
                 && before(input, reading.whole()).lives(rel).stream()
                         .filter(gone -> !gone.isLive() && gone.births().has(seen.birth()))
-                        .anyMatch(gone -> reading.whole().before(gone.left().inRound(Tau.ROUNDS)).rows(rel).stream()
-                                .map(Image::life)
-                                .anyMatch(heir -> heir.since().equals(gone.left())
-                                        && gone.statements().stream()
-                                                .anyMatch(support ->
-                                                        support.claim().birth().isNone()
+                        .anyMatch(gone -> new Foundlings(reading)
+                                        .isGatheredForAnother(
+                                                rel,
+                                                input.item().key(),
+                                                gone,
+                                                input.tau().txn())
+                                || reading.whole().before(gone.left().inRound(Tau.ROUNDS)).rows(rel).stream()
+                                        .map(Image::life)
+                                        .anyMatch(heir -> heir.since().equals(gone.left())
+                                                && gone.statements().stream()
+                                                        .anyMatch(support -> support.claim()
+                                                                        .birth()
+                                                                        .isNone()
                                                                 && support.members()
                                                                         .has(heir.birth()))));
     }

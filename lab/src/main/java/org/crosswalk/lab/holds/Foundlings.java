@@ -140,14 +140,25 @@ record Foundlings(Reading reading) {
                         .isPresent()) {
             return true;
         }
-        return isEntered(meant)
-                && isEntered(parent)
+        return isEntered(meant) == isEntered(parent)
                 && !left.isHidden()
                 && !isReplacedAtOnce(left, newcomer)
                 && isReused(left, newcomer)
                 && find(meant, reading.whole().before(left.left()))
                         .filter(last -> differ(last, newcomer))
                         .isPresent();
+    }
+
+    /** Whether a gathered parent had gone, and a value tells the row that has its key after this transaction from it. */
+    boolean isGatheredForAnother(Rel rel, List<Value> key, Life gone, Tau txn) {
+        return reading.whole().before(gone.left()).tables().row(rel, key) instanceof Image last
+                && after(txn).tables().row(rel, key) instanceof Image next
+                && !isEntered(last)
+                && !isEntered(next)
+                && !gone.isHidden()
+                && !isReplacedAtOnce(gone, next)
+                && isReused(gone, next)
+                && differ(last, next);
     }
 
     /** A number that one school deletes and another enters is the same student's, unless the first has used it again too. */

@@ -14,12 +14,14 @@ import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.Visibility;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.PassedKeys;
 import org.crosswalk.core.meaning.Premise;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
+import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
@@ -71,7 +73,7 @@ final class HeldWith {
         return found.stream().min(Tau::compareTo).orElse(Tau.NONE);
     }
 
-    /** A row that is only gathered from others is nothing but its key. So it is no newcomer, unless the one before it has got a new number. */
+    /** A row that is only gathered from others is no newcomer, unless the one before it has got a new number, or a value tells the two apart. */
     private static boolean isCountedNewcomer(Row row, State shown, Event event, Rows rows, Visibility visibility) {
         return event.counted
                 && isSupport(event)
@@ -83,14 +85,20 @@ final class HeldWith {
                         shown.live(row.rel),
                         row.stateAt(event.tau.txn().previous()).live(row.rel))
                 && ((event.body.latest().isSome() && event.body.member().isNone())
-                        || wasRenumbered(row, requireNonNull(shown.live(row.rel)), event.tau.txn(), rows));
+                        || isAnother(row, requireNonNull(shown.live(row.rel)), event.tau.txn(), rows, visibility));
     }
 
-    private static boolean wasRenumbered(Row row, Life visible, Tau before, Rows rows) {
-        return row.stateAt(before.previous()).lives(row.rel).stream()
+    private static boolean isAnother(Row row, Life visible, Tau txn, Rows rows, Visibility visibility) {
+        return row.stateAt(txn.previous()).lives(row.rel).stream()
                 .anyMatch(ghost -> ghost.births().has(visible.birth())
-                        && PassedKeys.hasGoneWithItsMembers(
-                                row.rel, ghost, rows.present().before(before)));
+                        && (PassedKeys.hasGoneWithItsMembers(
+                                        row.rel, ghost, rows.present().before(txn))
+                                || PassedKeys.isGatheredForAnother(
+                                        row.rel,
+                                        new Image.Piece(row.key, ghost),
+                                        new Tables(
+                                                visibility.copies().plan(),
+                                                rows.present().before(txn.inRound(Tau.ROUNDS))))));
     }
 
     /** A held transaction that has brought this gathered row, if what the peer's own mappings make of that cannot show without it. Else null. */
