@@ -62,9 +62,15 @@ The commands are those of [the earlier record](promises-of-identity.md#the-recor
 | 5c5b7771 | the same again, to see whether the load matters | 50 | All 13 passed |
 | 5c5b7771 | `faults`, seed 8101, likewise | 18 | All 13 passed |
 | 5c5b7771 | a term, seeds 8201 to 8204 | 35 to 150 | No breach |
+| d1e74426 | `week --renumber`, seed 8301 | about 12 | **Void: one step failed to name two transactions.** No difference in 53,011 rows |
+| d1e74426 | `faults`, seed 8301 | about 12 | All 13 passed |
+| d1e74426 | a term, seed 8301 | about 12 | **Status named seven mappings as `stopped`**, at three peers. No other breach |
 
-The two are `WaitsNameAbsentPeers` and `ConnectedPeersGoOn`. Sheets showed up to 22 s late, and their waits named connected peers. Both times a restart or a split had just ended, and two wiped peers were recovering. Nothing was lost, split or out of order.
+The two checkers are `WaitsNameAbsentPeers` and `ConnectedPeersGoOn`. Sheets showed up to 22 s late, and their waits named connected peers. Both times a restart or a split had just ended, and two wiped peers were recovering. Nothing was lost, split or out of order.
 Twelve seeds pass in virtual time. That and the two quieter runs point to a lack of processor. They do not prove it, since a seed does not fix the timing of real processes.
+
+**The two failures of d1e74426 are not traced.** In the week, an enrolment brought a student's exams to a campus with their former grades. Two regrades that a third peer had made just before it followed 1.1 s later, in a step that named the enrolment again, and neither regrade.
+The term's seed passed once at fdfa3405, with other timing and another story, so it is not known whether that is a regression. Forty seeds of `term` in virtual time fail as before, and none for `stopped`.
 
 **A p99 of "never".** The audited week timed a delivery as never shown whenever no step had named it, also in the gap of a wiped peer's stream, where the audit then finds its values. The timings now follow the audit, and time such an edit by its other registries.
 That is also stricter, since its lateness at those had not been looked at.
@@ -86,6 +92,7 @@ Stories that ddbad5c7 had got wrong, a host's numbers mostly, were not judged fu
 | `Foundlings.hasArguableOne` allows a hold where entries part | Not accepted as open: such a child stays with its author's entry, and nothing is held. One such child also ends the search for needless holds at its peer. The needless hold must stay a known issue |
 | A gathered parent was never told from its number's next owner | Rejected. That hid an exam that went to the wrong student, which is now held |
 | `Followers` demands that exams wait behind the held first exam of their course | A hold closes the wrong answer. But the judge follows the engine there, and not promise 2 |
+| `LEDGER` lets the undo of a swap be refused | Accepted, with the refusal listed. It allows that on any three peers, though the engine refuses only on a circle |
 | The other changes of `Foundlings` and `Followers` | Stricter, or right by the manual's rules for newcomers |
 | A grade goes back while a late end of the visit is held | The proof holds. If the end comes first, the regrade may never leave home, and every order must end alike |
 | A correction that crosses half the end of a visit shows late | Proof rejected: home could hold it, or the host refuse it |
