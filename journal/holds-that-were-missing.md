@@ -43,6 +43,22 @@ We had only reasoned that a host's exam passes on when a flat campus moves Ada's
 Three forms are left. We played the first two, and they still go wrong. With the merge and the newcomer in one transaction, the row seems only to change its name.
 An exam that the host enters later, unheard, has noted no parent, since a gathered one comes back under another birth. And without a value that differs, the rule sees nothing.
 
+## A student who has gone under another number
+
+With ids, the rule for a student who is entered again took for granted that the two had one number. Seeds 910589 and 920428 broke that from either side, and both have plain scenarios now.
+She is another if her number was not the newcomer's when she went, or when he came if that was sooner (`PassedKeys.hadAnotherName`).
+
+| what we met | what it needed |
+|---|---|
+| Renumbered and then deleted, she is not found under her first number | A search by her birth |
+| The late exam names its student, and under some delays that is the last word on the name. It then passed for the giver of the number | The giver is whoever brought the newcomer |
+| A host numbers her after her visit has ended. The newcomer was held, then the end, and both were lifted again: with the end held the two were one row, and no value changed | The children of a row that joins a kept one are tested, and that counts as passing on |
+| A newcomer who comes after that number inherits her id, so no child changes | The children of a newcomer with another's id are tested |
+
+The oracle had a fault of its own in 910589. It took an own replacement that keeps its exams for a newcomer, once another campus's entry had joined the row. The whole seed now runs into the limit of work before it ends, and its shrunk case passes.
+
+If the host gives the number before the visit ends, and home never hears of it, the next student under that number is still taken for her. We played that, and it is left.
+
 ## Two starts in one round
 
 `a-laptop-repeats-exams-of-a-recoded-course` ended otherwise than the sequential run. We had guessed at a speaker that is not woken. Waking every speaker at every change made no difference.
@@ -80,8 +96,6 @@ Promise 2 lets the others go on, so this hold stays a bug, the lesser one. The o
 
 ## Not cured
 
-- **A host gives a visitor a number after her visit has ended unheard, and home gives that to a student whom no mapped value tells from her** (`simulate --only 920428`). The host's exam shows under that one.
-- **An exam for a student who was renumbered and then deleted at her home** can arrive there under her first number, and join that number's next owner (`simulate --only 910589`). Probably the deleted own row leaves no ghost under that number to compare with.
 - **A table that is mapped to itself with two equalities that contradict each other** ends otherwise than the sequential run (`simulate --with self_mappings,many_to_one,checks,several_heads,invented_ids --without campuses,hot_rows --only 931322`). The runs part at a binding that is doubted. It is not traced.
 - **The delete of an own row leaves it there** in `simulate --only 940317`, where another with an invented key has become one with it. It is not traced.
 - **An exam that gives its course other credits** while a campus is away: [the trials](bugs/stuck-exam-changes-its-course.md) still stand.
