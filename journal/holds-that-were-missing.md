@@ -97,3 +97,5 @@ So the placeholder stands for itself meanwhile, as it does when the own row gets
 - **A host gives a visitor a number after her visit has ended unheard, and home gives that to a student whom no mapped value tells from her** (`simulate --only 920428`). The host's exam shows under that one.
 - **An exam for a student who was renumbered and then deleted at her home** can arrive there under her first number, and join that number's next owner (`simulate --only 910589`). Probably the deleted own row leaves no ghost under that number to compare with.
 - **An exam that gives its course other credits** while a campus is away: [the trials](bugs/stuck-exam-changes-its-course.md) still stand.
+
+Holds for 910589 and 920428, with four scenarios, are in 935afcc9. They were left out, since they make a needless hold in `SimulationTest`, in seed 23 of `contests`, which is not traced. Leaving out a newcomer who has been moved does not help.

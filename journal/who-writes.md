@@ -36,7 +36,7 @@ That ends only when each campus has every import of every campus that can reach 
 |---|---|---|---|---|
 | fdfa3405 | 206 | 10.8; 17.1 s | 793 | |
 | Forward no rest | 65, in 75 s | 10.1; 15.0 s, while the host took three cores | 605 | A bound only. Three lost disks could take a row that a fourth peer shows |
-| Each rest says which edits need it | 108 | 6.8; 11.7 s | 718 | One edit of a course changes hundreds of exams, and so still needs all. It is on the branch `row-rests-by-edit` |
+| Each rest says which edits need it | 108 | 6.8; 11.7 s | 718 | One edit of a course changes hundreds of exams, and so still needs all. It is in 30d7af44 |
 | **Each change says which rests it needs** | **81** | **3.1; 5.6 s** | **647** | Taken |
 | Store an entry only once; keep large values out of compactions | | | | Not built. A third to a half of the large entries had come before by another link |
 

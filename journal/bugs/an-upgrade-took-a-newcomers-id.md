@@ -18,7 +18,7 @@ This is still open. Bob gets the number of Ann, who was deleted, and a new place
 The contract does not allow that: an update of a derived row "never shows in a later row that reuses the key".
 
 A cure of twenty lines in `IdChoice.wasFilledForAnother` also compares the parents that the two exams name. It passes `4-a-newcomers-exam-gets-no-id-that-was-filled-for-another`, and an Ann who is entered again as she was keeps both ids.
-It is on the branch `newcomers-exam-id`, and was left out, since it breaks the invariant above. Stores were written without the cure, marked as of format 15, and opened with it:
+It is in 5e926234, and was left out, since it breaks the invariant above. Stores were written without the cure, marked as of format 15, and opened with it:
 
 | the host had | after the upgrade |
 |---|---|
