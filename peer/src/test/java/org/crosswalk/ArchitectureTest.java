@@ -17,7 +17,7 @@ class ArchitectureTest {
     /** The compiler's classes, since the desugared ones have calls that no source has. */
     private static final JavaClasses PRODUCT = new ClassFileImporter().importPath("target/classes");
 
-    private static final String[] CORE = {"org.crosswalk.model..", "org.crosswalk.core.."};
+    private static final String[] CORE = {"org.crosswalk.model..", "org.crosswalk.core..", "org.crosswalk.upgrade.."};
 
     private static final String OUTSIDE_WORLD = String.join(
             "|",
@@ -58,6 +58,8 @@ class ArchitectureTest {
                 .definedBy("org.crosswalk.model..")
                 .layer("core")
                 .definedBy("org.crosswalk.core..")
+                .layer("upgrade")
+                .definedBy("org.crosswalk.upgrade..")
                 .layer("host")
                 .definedBy("org.crosswalk.host..", "jdk.test.whitebox")
                 .layer("tools")
@@ -66,8 +68,10 @@ class ArchitectureTest {
                 .mayNotBeAccessedByAnyLayer()
                 .whereLayer("host")
                 .mayOnlyBeAccessedByLayers("tools")
+                .whereLayer("upgrade")
+                .mayOnlyBeAccessedByLayers("host")
                 .whereLayer("core")
-                .mayOnlyBeAccessedByLayers("host", "tools")
+                .mayOnlyBeAccessedByLayers("upgrade", "host", "tools")
                 .ensureAllClassesAreContainedInArchitecture()
                 .check(PRODUCT);
     }

@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.crosswalk.core.migration.Migrations;
-import org.crosswalk.core.picture.Picture;
+import org.crosswalk.upgrade.picture.Picture;
 import org.crosswalk.core.storage.Format;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;

@@ -7,7 +7,7 @@ import static org.crosswalk.lab.formats.OldNetwork.rows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.crosswalk.core.picture.Picture;
+import org.crosswalk.upgrade.picture.Picture;
 import org.crosswalk.lab.sim.Cluster;
 import org.crosswalk.model.api.Hold;
 import org.junit.jupiter.api.BeforeEach;

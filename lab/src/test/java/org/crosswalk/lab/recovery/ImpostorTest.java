@@ -10,7 +10,7 @@ import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.core.storage.Limits;
-import org.crosswalk.core.upgrade.Engines;
+import org.crosswalk.upgrade.Engines;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.host.driver.ThreadCoroutine;
 import org.crosswalk.lab.sim.MemoryStore;

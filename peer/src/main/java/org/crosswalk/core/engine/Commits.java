@@ -14,7 +14,7 @@ import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
-import org.crosswalk.core.upgrade.names.OldIds;
+import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Signature;

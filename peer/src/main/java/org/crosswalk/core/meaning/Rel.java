@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Atlas;
-import org.crosswalk.core.upgrade.names.OldNames;
+import org.crosswalk.core.oldnames.OldNames;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Tau;

@@ -20,7 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.crosswalk.core.upgrade.names.OldIds;
+import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.model.network.EditionLine;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Peer;

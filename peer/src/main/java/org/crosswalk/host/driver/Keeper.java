@@ -23,7 +23,7 @@ import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.store.Batch;
-import org.crosswalk.core.upgrade.Engines;
+import org.crosswalk.upgrade.Engines;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Keyring;
 import org.crosswalk.host.link.Links;
