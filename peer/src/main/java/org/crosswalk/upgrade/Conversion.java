@@ -12,18 +12,18 @@ import java.util.Set;
 import org.crosswalk.core.deposits.OldDeposits;
 import org.crosswalk.core.lineage.DiskVersion;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.upgrade.picture.Picture;
-import org.crosswalk.upgrade.picture.PictureState.Source;
+import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;
-import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.picture.Picture;
+import org.crosswalk.upgrade.picture.PictureState.Source;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,9 +11,6 @@ import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.upgrade.picture.Picture;
-import org.crosswalk.upgrade.picture.PictureEngine;
-import org.crosswalk.upgrade.picture.Renumbering;
 import org.crosswalk.core.recovery.Legacy;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Limits;
@@ -22,6 +19,9 @@ import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Chunks;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.model.network.Network;
+import org.crosswalk.upgrade.picture.Picture;
+import org.crosswalk.upgrade.picture.PictureEngine;
+import org.crosswalk.upgrade.picture.Renumbering;
 
 /** Opens a peer's engine with all that it needs for what earlier releases have left, here and at its neighbours. */
 public final class Engines {

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
-import org.crosswalk.upgrade.OldEntry.Kind;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.OldEntry.Kind;
 
 /** Reads a page of format 4. Its keys are as they showed, and its entries name no rows. */
 final class FormatFour {

@@ -2,8 +2,8 @@ package org.crosswalk.upgrade;
 
 import java.util.List;
 import org.crosswalk.core.store.Decoder;
-import org.crosswalk.upgrade.OldEntry.Kind;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.OldEntry.Kind;
 
 /** Reads a page of formats 6 to 9. The later ones only added flags and kinds. */
 final class FormatSix {

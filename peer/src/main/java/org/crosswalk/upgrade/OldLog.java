@@ -8,7 +8,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.crosswalk.core.deposits.OldDeposits;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.upgrade.picture.LogWriter;
+import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.core.program.Version;
 import org.crosswalk.core.replay.Change;
@@ -17,9 +17,9 @@ import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Chunks;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
-import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.upgrade.picture.LogWriter;
 
 /** The pages of this peer's old log that a store has: from the conversion, or from the neighbours that kept them. */
 record OldLog(Plan plan, Batch batch) {

@@ -10,11 +10,11 @@ import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Route;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.meaning.Unknown;
-import org.crosswalk.upgrade.OldPage.Write;
-import org.crosswalk.upgrade.TranslatedEvents.Item;
 import org.crosswalk.model.network.FirstDefaults;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.OldPage.Write;
+import org.crosswalk.upgrade.TranslatedEvents.Item;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the values of one old page. Its markers say what each has replaced. */

@@ -11,9 +11,9 @@ import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
+import org.crosswalk.model.value.Value;
 import org.crosswalk.upgrade.StoredRow.Fact;
 import org.crosswalk.upgrade.StoredRow.Kind;
-import org.crosswalk.model.value.Value;
 
 /** Reads a row's record of format 4, up to its ends. Most parts are in full the first time, and then say how many new ones ago that was. */
 final class RowOfFormatFour {

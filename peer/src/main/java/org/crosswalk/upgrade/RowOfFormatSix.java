@@ -14,9 +14,9 @@ import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.crosswalk.core.store.Decoder;
+import org.crosswalk.model.value.Value;
 import org.crosswalk.upgrade.StoredRow.Fact;
 import org.crosswalk.upgrade.StoredRow.Kind;
-import org.crosswalk.model.value.Value;
 
 /** Reads a row's record of formats 6 to 9, up to its ends. Each derivation says only how it differs from the one before. */
 final class RowOfFormatSix {

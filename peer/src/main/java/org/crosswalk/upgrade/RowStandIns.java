@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.crosswalk.upgrade.picture.RowEdit;
-import org.crosswalk.upgrade.StoredRow.Fact;
-import org.crosswalk.upgrade.StoredRow.Kind;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.StoredRow.Fact;
+import org.crosswalk.upgrade.StoredRow.Kind;
+import org.crosswalk.upgrade.picture.RowEdit;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,14 +15,14 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.upgrade.picture.Picture;
-import org.crosswalk.upgrade.picture.RowEdit;
-import org.crosswalk.upgrade.StoredRow.Fact;
-import org.crosswalk.upgrade.StoredRow.Kind;
 import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.StoredRow.Fact;
+import org.crosswalk.upgrade.StoredRow.Kind;
+import org.crosswalk.upgrade.picture.Picture;
+import org.crosswalk.upgrade.picture.RowEdit;
 import org.jspecify.annotations.Nullable;
 
 /**

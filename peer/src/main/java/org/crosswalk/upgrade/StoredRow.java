@@ -3,8 +3,8 @@ package org.crosswalk.upgrade;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.crosswalk.upgrade.picture.PictureRow;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.picture.PictureRow;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,17 +16,17 @@ import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
-import org.crosswalk.upgrade.OldPage.Write;
-import org.crosswalk.upgrade.TranslatedEvents.Event;
-import org.crosswalk.upgrade.TranslatedEvents.Item;
-import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.model.network.FirstDefaults;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.OldPage.Write;
+import org.crosswalk.upgrade.TranslatedEvents.Event;
+import org.crosswalk.upgrade.TranslatedEvents.Item;
 
 /** Translates one peer's old log, a page at a time and in its order. It reads nothing but those pages and the definition. */
 final class Translator {

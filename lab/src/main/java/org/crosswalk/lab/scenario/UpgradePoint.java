@@ -15,7 +15,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.crosswalk.core.migration.Migrations;
-import org.crosswalk.upgrade.picture.Picture;
 import org.crosswalk.core.storage.Format;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;
@@ -25,6 +24,7 @@ import org.crosswalk.lab.sim.MemoryStore;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.picture.Picture;
 import org.jspecify.annotations.Nullable;
 
 /** One playing of a scenario that begins with the disks that an old release had before some sentence. */

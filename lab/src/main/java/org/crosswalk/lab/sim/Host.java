@@ -10,13 +10,13 @@ import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.upgrade.picture.Picture;
 import org.crosswalk.core.store.Store;
-import org.crosswalk.upgrade.Conversion;
-import org.crosswalk.upgrade.Engines;
 import org.crosswalk.host.driver.ThreadCoroutine;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.upgrade.Conversion;
+import org.crosswalk.upgrade.Engines;
+import org.crosswalk.upgrade.picture.Picture;
 import org.jspecify.annotations.Nullable;
 
 /** One peer's machine: its disk, its clock, its credentials, and the process that runs on it, if any. */

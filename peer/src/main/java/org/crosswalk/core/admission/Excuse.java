@@ -106,7 +106,7 @@ public record Excuse(Tau edit, int table, int head, int kind, long cells, int vi
 
     /** Whether it came in its own wave, without having been stuck. */
     boolean isLive() {
-        return via == 0 && edit.clock() <= 1 && !isDenial();
+        return via == 0 && !edit.isDated() && !isDenial();
     }
 
     public void write(Encoder out) {

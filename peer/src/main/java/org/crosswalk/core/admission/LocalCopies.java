@@ -37,7 +37,7 @@ public record LocalCopies(Plan plan, Rows rows, Visibility visibility) {
 
     boolean isHeldCopy(Event event) {
         return plan.hasLocalMappings
-                && event.feed() == 1
+                && event.isFromOwnRules()
                 && event.kind == State.START
                 && !event.counted
                 && !event.body.homes().isEmpty()

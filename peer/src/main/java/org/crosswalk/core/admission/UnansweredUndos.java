@@ -75,7 +75,7 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
                                         && event.txn.equals(update)
                                         && event.body.cell(column) != null))
                 .forEach(column -> between.stream()
-                        .filter(event -> event.feed() > 1
+                        .filter(event -> event.isFromNeighbour()
                                 && !event.tau.isEdition()
                                 && restates(event, column)
                                 && isOnlyEcho(event.body.cell(column), update))

@@ -231,7 +231,7 @@ public final class Visibility implements Rows.Hiding, World {
         return !strict.isEmpty()
                         && kind == State.START
                         && body.exists()
-                        && body.root().clock() > 1
+                        && body.root().isDated()
                         && isStrict(body.root())
                 ? body.root()
                 : null;

@@ -119,7 +119,7 @@ final class Answers {
             Tau insert = change.body.root();
             if (change.kind == State.CHANGE
                     && !insert.equals(wave)
-                    && insert.clock() > 1
+                    && insert.isDated()
                     && (pages.isStuck(insert) || (!pages.isSealed(insert) && sealer.hasRootsOf(insert.origin())))) {
                 byInsert.computeIfAbsent(insert, _ -> new ArrayList<>()).add(change);
             }

@@ -196,7 +196,7 @@ public record Message(
             stamps.add((change.body.birth().isSome() ? change.body.birth() : change.body.member()).txn());
             for (Cell first : change.body.cells()) {
                 for (Cell cell = first; cell != null; cell = cell.next()) {
-                    stamps.add(cell.author().clock() == 1 ? change.body.member().txn() : cell.author());
+                    stamps.add(cell.author().isAgeless() ? change.body.member().txn() : cell.author());
                 }
             }
         }
@@ -210,7 +210,7 @@ public record Message(
     }
 
     private static boolean isNoTransaction(Tau stamp) {
-        return stamp.clock() <= 1 || stamp.isEdition();
+        return !stamp.isDated() || stamp.isEdition();
     }
 
     public static Message decode(byte[] body) {

@@ -212,8 +212,8 @@ final class Returns {
         }
         if (log.takeBack(stamp, encrypted)) {
             // The deposit with clock 1 is no transaction, but an earlier release's page of defaults.
-            hasGotOwnEntry |= stamp.clock() > 1;
-            hasMissedOwnEntry |= stamp.clock() > 1 && (!meta.isRecovering || meta.repair.isSome());
+            hasGotOwnEntry |= stamp.isDated();
+            hasMissedOwnEntry |= stamp.isDated() && (!meta.isRecovering || meta.repair.isSome());
         } else {
             losses.note(giver.name());
         }

@@ -190,71 +190,101 @@ public final class PeerEngine implements Engine {
     @Override
     public Ready turn(long nowMs, long wallMs) {
         startMs = startMs == Long.MIN_VALUE ? nowMs : startMs;
-        long timeMs = nowMs - startMs;
-        boolean mustSync = begin(timeMs, wallMs) || isOffline != core.meta.isOffline;
-        boolean isForClients =
-                precedence.isForClients(timeMs, submissions.hasSmallDue(core) && !core.inbound.isDeriving(), isBusy);
+        Turn turn = new Turn(nowMs, nowMs - startMs, wallMs);
+        takeInputs(turn);
+        runRules(turn);
+        admit(turn);
+        commit(turn);
+        maintain(turn);
+        return flush(turn);
+    }
+
+    /** Reads the frames, unless clients go first or a message has been stored only in part. */
+    private void takeInputs(Turn turn) {
+        turn.mustSync = begin(turn.timeMs, turn.wallMs) || isOffline != core.meta.isOffline;
+        turn.isForClients = precedence.isForClients(
+                turn.timeMs, submissions.hasSmallDue(core) && !core.inbound.isDeriving(), isBusy);
         if (core.inbound.isAmidAMessage()) {
             core.delivery.noteDeaf();
         }
-        mustSync |= core.inbound.isAmidAMessage() || (!isForClients && readInputs(timeMs, wallMs));
+        turn.mustSync |= core.inbound.isAmidAMessage() || (!turn.isForClients && readFrames(turn.timeMs, turn.wallMs));
+    }
 
-        List<Ready.Answer> answers = new ArrayList<>();
-        if (!hasEntered && !isForClients && !core.inbound.isDeriving()) {
-            submissions.advanceLarge(core, answers);
+    /** Runs a slice of a large commit, of the arrivals and of the jobs. No job may see half a message. */
+    private void runRules(Turn turn) {
+        if (!hasEntered && !turn.isForClients && !core.inbound.isDeriving()) {
+            submissions.advanceLarge(core, turn.answers);
         }
         hasEntered = false;
         // The last turn of a large commit is long enough.
-        isBusy = isForClients || !answers.isEmpty() || core.inbound.work();
-        if (answers.isEmpty() && core.recovery.mustStartOver()) {
-            mustSync = true;
-            startOver(timeMs, wallMs);
+        isBusy = turn.isForClients || !turn.answers.isEmpty() || core.inbound.work();
+        if (turn.answers.isEmpty() && core.recovery.mustStartOver()) {
+            turn.mustSync = true;
+            startOver(turn.timeMs, turn.wallMs);
         }
         core.meta.isOffline = isOffline;
-        boolean isBetweenMessages = !core.inbound.isAmidAMessage();
-        boolean hasWorked = isBetweenMessages && !isForClients && core.jobs.work();
-        hasWorked |= isBetweenMessages && core.recovery.work();
+        turn.isBetweenMessages = !core.inbound.isAmidAMessage();
+        turn.hasWorked = turn.isBetweenMessages && !turn.isForClients && core.jobs.work();
+        turn.hasWorked |= turn.isBetweenMessages && core.recovery.work();
+    }
+
+    /** Shows or holds what has arrived whole. It comes before the commits, which are checked against what shows. */
+    private void admit(Turn turn) {
         core.show();
-        if (isBetweenMessages && !core.recovery.firstRead().servesClients()) {
+        if (turn.isBetweenMessages && !core.recovery.firstRead().servesClients()) {
             core.steps.takeFresh();
             core.recovery.firstRead().serveIfCaughtUp();
         }
         isBusy |= core.inbound.prepareSteps();
+    }
+
+    /** Runs clients' small transactions. Each must show in the turn that answers it. */
+    private void commit(Turn turn) {
         if (!core.inbound.isDeriving()) {
-            submissions.commitSmall(core, answers);
+            submissions.commitSmall(core, turn.answers);
         }
-        if (!answers.isEmpty()) {
+        if (!turn.answers.isEmpty()) {
             core.show();
         }
-        isBusy |= !core.inbound.isDeriving() && core.holds.tryMore();
-        isBusy |= isBetweenMessages && core.rechecking.work(timeMs);
-        isBusy |= core.steps.sweep();
-        hasWorked |= core.history.logSome();
-        // Its stamp could overtake a large commit's.
-        hasWorked |= submissions.isEmpty() && core.logVerdicts();
-        hasWorked |= !isBusy && submissions.isEmpty() && core.restepping.work();
+    }
 
+    /** Does a slice of each kind of background work. Deriving rows again comes last, since it needs an idle turn. */
+    private void maintain(Turn turn) {
+        isBusy |= !core.inbound.isDeriving() && core.holds.tryMore();
+        isBusy |= turn.isBetweenMessages && core.rechecking.work(turn.timeMs);
+        isBusy |= core.steps.sweep();
+        turn.hasWorked |= core.history.logSome();
+        // A verdict's stamp could overtake a large commit's.
+        turn.hasWorked |= submissions.isEmpty() && core.logVerdicts();
+        turn.hasWorked |= !isBusy && submissions.isEmpty() && core.restepping.work();
         if (core.jobs.isEmpty()) {
             core.isFollowingEdition = false;
             core.delivery.withdrawals.settle();
         }
-        List<Ready.Frame> frames = new ArrayList<>();
-        core.meta.serial = core.replay.serial;
-        long floorsDueMs = core.delivery.horizon.tell(core.jobs.floor(), timeMs, wallMs);
-        mustSync |= core.delivery.flush(frames);
-        core.save();
-        List<Step> steps = core.steps.takeFresh();
-        isBusy |= hasWorked || submissions.isDue(core) || core.jobs.isDue();
-        return new Ready(
-                mustSync || (hasWorked && !core.meta.isRecovering) || !answers.isEmpty() || !steps.isEmpty(),
-                steps,
-                answers,
-                frames,
-                nowMs + (isBusy ? 0 : Math.clamp(Math.min(floorsDueMs, wakeAtMs()) - timeMs, 0, 60_000)));
     }
 
-    /** Takes frames. Returns whether it has found itself to be an old copy, and started over. */
-    private boolean readInputs(long timeMs, long wallMs) {
+    /** Makes the frames, and then writes the batch, which must have all that they rest on. */
+    private Ready flush(Turn turn) {
+        List<Ready.Frame> frames = new ArrayList<>();
+        core.meta.serial = core.replay.serial;
+        long floorsDueMs = core.delivery.horizon.tell(core.jobs.floor(), turn.timeMs, turn.wallMs);
+        turn.mustSync |= core.delivery.flush(frames);
+        core.save();
+        List<Step> steps = core.steps.takeFresh();
+        isBusy |= turn.hasWorked || submissions.isDue(core) || core.jobs.isDue();
+        return new Ready(
+                turn.mustSync
+                        || (turn.hasWorked && !core.meta.isRecovering)
+                        || !turn.answers.isEmpty()
+                        || !steps.isEmpty(),
+                steps,
+                turn.answers,
+                frames,
+                turn.nowMs + (isBusy ? 0 : Math.clamp(Math.min(floorsDueMs, wakeAtMs()) - turn.timeMs, 0, 60_000)));
+    }
+
+    /** Returns whether the peer has found itself to be an old copy, and started over. */
+    private boolean readFrames(long timeMs, long wallMs) {
         boolean hasStartedOver = false;
         while (!inputs.isEmpty()) {
             inputs.remove().run();

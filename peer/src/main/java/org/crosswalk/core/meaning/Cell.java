@@ -289,7 +289,7 @@ public record Cell(
 
     /** Whether a stamp in its chain only says who has entered it. */
     boolean isAgeless() {
-        return age.clock() == 1 || author.clock() == 1 || (next != null && next.isAgeless());
+        return age.isAgeless() || author.isAgeless() || (next != null && next.isAgeless());
     }
 
     /** With one stamp in the place of another, in the whole chain. */

@@ -23,7 +23,10 @@ public final class Change {
     /** The kind of a gathered claim, beside those of {@link State}. */
     public static final int COUNT = 7;
 
-    /** The feed of what this peer's own rules give. */
+    /** The feed of this peer's own edits. */
+    static final int OWN_EDITS = 0;
+
+    /** The feed of what this peer's own rules give. Each neighbour has a higher one. */
     static final int OWN_RULES = 1;
 
     private static final int ADOPTED = 8;
@@ -114,8 +117,17 @@ public final class Change {
                 .adopted();
     }
 
+    /** Whether an edit at this peer has made it, and no mapping. */
+    public boolean isOwnEdit() {
+        return feed == OWN_EDITS;
+    }
+
+    public boolean isFromNeighbour() {
+        return feed > OWN_RULES;
+    }
+
     public boolean isVerdict() {
-        return isAdopted && feed == 0 && !row.isEmpty() && kind == State.END;
+        return isAdopted && isOwnEdit() && !row.isEmpty() && kind == State.END;
     }
 
     /** For the log alone. */
@@ -125,7 +137,7 @@ public final class Change {
     }
 
     public boolean isFrozenSpeaker() {
-        return isAdopted && feed == 0 && kind == State.START;
+        return isAdopted && isOwnEdit() && kind == State.START;
     }
 
     /** This peer says for itself, and logs, a correction that an event had brought. */

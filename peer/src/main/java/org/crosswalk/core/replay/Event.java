@@ -46,6 +46,15 @@ public final class Event {
         return (int) (source >> 32);
     }
 
+    public boolean isFromNeighbour() {
+        return feed() > Change.OWN_RULES;
+    }
+
+    /** Whether a mapping within this peer has given it. */
+    public boolean isFromOwnRules() {
+        return feed() == Change.OWN_RULES;
+    }
+
     public boolean isAnti() {
         return anti;
     }
@@ -102,7 +111,7 @@ public final class Event {
         Event event = new Event(
                 tau,
                 tau.isEdition() ? in.tau() : tau.txn(),
-                feed == 0 ? 0 : source(feed, in.fixed32()),
+                feed == Change.OWN_EDITS ? 0 : source(feed, in.fixed32()),
                 head & 7,
                 packing.readClaim(in),
                 (head & 32) != 0);

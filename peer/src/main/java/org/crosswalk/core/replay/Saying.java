@@ -38,7 +38,7 @@ record Saying(Tau tau, Said said, Stamps dead, @Nullable Said seam, boolean isOf
                         .forEach((writer, part) -> sink.accept(
                                 given.peer(),
                                 new Change(given, tau.next(), writer.equals(root) ? kind : State.CHANGE, part, sign)
-                                        .heldWith(writer.clock() > 1 ? writer : tau.txn())));
+                                        .heldWith(writer.isDated() ? writer : tau.txn())));
                 return;
             }
             Change change = given.isCounted()

@@ -151,7 +151,7 @@ public final class PremiseSearch implements Search<Premises> {
                             .min(Comparator.comparingInt(cell -> cell.route().size()))
                             .orElseGet(() -> asItsOriginSaidIt(cells));
                     // A key is told as the row, unless a correction has given it.
-                    if (used.author().clock() > 1
+                    if (used.author().isDated()
                             && !used.author()
                                     .equals(
                                             column != Authorship.ROW && rel.keyPlace[column] >= 0

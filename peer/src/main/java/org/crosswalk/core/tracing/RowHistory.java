@@ -291,12 +291,12 @@ final class RowHistory {
 
     /** What nobody has entered, such as a placeholder parent, goes with the transaction that began the row. */
     private void add(Image row, int column, Cell cell, Fate fate) {
-        add(column, cell, cell.author().clock() > 1 ? cell.author() : row.life().since(), fate);
+        add(column, cell, cell.author().isDated() ? cell.author() : row.life().since(), fate);
     }
 
     /** The copies of one value are told once. Of two that have come equally far, the names of the mappings decide, and not which came first. */
     private void add(int column, Cell cell, Tau author, Fate fate) {
-        if (author.clock() > 1 && (column == Authorship.ROW || !(cell.value() instanceof Value.Null))) {
+        if (author.isDated() && (column == Authorship.ROW || !(cell.value() instanceof Value.Null))) {
             Source more = sources.of(items, column, cell, author, fate);
             int place = Iterables.indexOf(of(column), more::isCopyOf);
             if (place < 0) {

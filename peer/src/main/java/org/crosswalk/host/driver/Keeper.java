@@ -23,7 +23,6 @@ import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.store.Batch;
-import org.crosswalk.upgrade.Engines;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.credentials.Keyring;
 import org.crosswalk.host.link.Links;
@@ -34,6 +33,7 @@ import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Status;
 import org.crosswalk.model.network.Network;
+import org.crosswalk.upgrade.Engines;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a peer's {@link Instance} running: when one fails, it opens another as soon as the disk lets it. */

@@ -10,11 +10,8 @@ import org.crosswalk.core.admission.ChangedByUpgrade;
 import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.lineage.DiskVersion;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.upgrade.picture.ChangedRows;
-import org.crosswalk.upgrade.picture.Picture;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Store;
-import org.crosswalk.upgrade.Conversion;
 import org.crosswalk.host.credentials.Credentials;
 import org.crosswalk.host.rocks.DataFolder;
 import org.crosswalk.host.sql.QueryException;
@@ -22,6 +19,9 @@ import org.crosswalk.host.sql.SqlTables;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.upgrade.Conversion;
+import org.crosswalk.upgrade.picture.ChangedRows;
+import org.crosswalk.upgrade.picture.Picture;
 
 /** What an upgrade does in a data folder, while no engine is using its store. */
 public final class Upgrade {

@@ -29,6 +29,8 @@ public record Tau(long clock, int origin, int round) implements Comparable<Tau> 
 
     private static final int REPAIR_EVERY = 1_000;
 
+    private static final long AGELESS = 1;
+
     public static long clockAt(long wallMs) {
         return FIRST_NEW_CLOCK + Math.clamp(wallMs, 0, LAST_WALL_MS) * 1000;
     }
@@ -73,7 +75,16 @@ public record Tau(long clock, int origin, int round) implements Comparable<Tau> 
 
     /** Keeps who entered a value and forgets when, so that repeating it is no news. */
     public Tau ageless() {
-        return isNone() ? this : stamp(1, origin);
+        return isNone() ? this : stamp(AGELESS, origin);
+    }
+
+    public boolean isAgeless() {
+        return clock == AGELESS;
+    }
+
+    /** Whether it names a moment, which neither {@link #NONE} nor an {@link #ageless} stamp does. */
+    public boolean isDated() {
+        return clock > AGELESS;
     }
 
     public boolean isNone() {

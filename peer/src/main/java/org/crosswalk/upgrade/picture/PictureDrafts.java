@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import org.crosswalk.upgrade.picture.PictureRows.Place;
-import org.crosswalk.upgrade.picture.PictureSheet.Refusal;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.picture.PictureRows.Place;
+import org.crosswalk.upgrade.picture.PictureSheet.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of the picture that one transaction has looked at. Each change is written through at once. */

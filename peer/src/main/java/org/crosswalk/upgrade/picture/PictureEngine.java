@@ -17,8 +17,6 @@ import org.crosswalk.core.boundary.Ready;
 import org.crosswalk.core.engine.PeerEngine;
 import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.meaning.Plan;
-import org.crosswalk.upgrade.picture.PictureState.Source;
-import org.crosswalk.upgrade.picture.PictureState.Stage;
 import org.crosswalk.core.recovery.Wipe;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.storage.Meta;
@@ -40,6 +38,8 @@ import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.picture.PictureState.Source;
+import org.crosswalk.upgrade.picture.PictureState.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** A peer that is being upgraded. Its clients have the picture, and its neighbours the core. */

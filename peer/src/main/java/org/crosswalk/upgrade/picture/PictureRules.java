@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.crosswalk.core.admission.holds.Constraints;
-import org.crosswalk.upgrade.picture.PictureSheet.Refusal;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.picture.PictureSheet.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** The schema's constraints, on the picture as a transaction leaves it. */

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.crosswalk.core.meaning.Unknown;
-import org.crosswalk.upgrade.picture.PictureRows.Place;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.request.Expectations;
 import org.crosswalk.core.request.VisibleRows;
@@ -26,6 +25,7 @@ import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.upgrade.picture.PictureRows.Place;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one transaction on the picture, as SQL does. It writes to the batch as it goes, so a refusal has to be taken back. */

@@ -136,7 +136,7 @@ final class Blame {
             do {
                 for (Event event : item.events) {
                     boolean counts = item.rel.isBindings()
-                            ? event.feed() != 1
+                            ? !event.isFromOwnRules()
                             : image == null ? ends(event) : gives(event, image, columns) && !hasEnded(item, event);
                     found = counts ? worse(found, writer(item, event, image != null, false)) : found;
                 }
@@ -225,7 +225,7 @@ final class Blame {
         Row item = rows.get(plan.bindings, Binding.keyOf(id));
         rows.reach(item, Tau.NONE);
         return item.events.stream()
-                .filter(event -> event.feed() != 1)
+                .filter(event -> !event.isFromOwnRules())
                 .map(event -> writer(item, event, true, true))
                 .max(Tau::compareTo)
                 .orElse(Tau.NONE);
@@ -293,7 +293,7 @@ final class Blame {
     private static boolean isSame(@Nullable Cell chain, Cell shown) {
         for (Cell given = chain; given != null; given = given.next()) {
             if (given.value().equals(shown.value())
-                    && (given.age().equals(shown.age()) || given.age().clock() == 1)) {
+                    && (given.age().equals(shown.age()) || given.age().isAgeless())) {
                 return true;
             }
         }

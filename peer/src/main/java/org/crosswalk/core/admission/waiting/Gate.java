@@ -101,7 +101,7 @@ public final class Gate implements Pages.Listener {
 
     /** Whether another peer's transaction has yet to have its turn here. */
     public boolean isOpen(Tau stamp) {
-        return stamp.clock() > 1
+        return stamp.isDated()
                 && stamp.origin() != plan.self
                 && (!pages.isSealed(stamp)
                         || (waves.get(stamp) instanceof OpenWave wave && !wave.hasShown)

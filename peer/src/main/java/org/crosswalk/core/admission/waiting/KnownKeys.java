@@ -51,7 +51,7 @@ final class KnownKeys {
 
     /** Before the change is stored. */
     void note(Row row, Change change) {
-        if (change.feed != 0
+        if (!change.isOwnEdit()
                 && rivalHeads.get(change.head)
                 && change.count > 0
                 && (change.kind == State.START || change.kind == Change.COUNT)) {

@@ -148,7 +148,7 @@ final class SetbackFinder {
                 && row.events.stream()
                         .anyMatch(event -> event.kind == State.END
                                 && event.stands()
-                                && event.feed() > 1
+                                && event.isFromNeighbour()
                                 && event.body.birth().equals(birth));
     }
 
@@ -163,7 +163,7 @@ final class SetbackFinder {
                 lost.add(cell.author());
             }
         }
-        lost.removeIf(txn -> txn.clock() <= 1 || txn.origin() == gate.plan().self || !gate.isUnsettled(txn));
+        lost.removeIf(txn -> !txn.isDated() || txn.origin() == gate.plan().self || !gate.isUnsettled(txn));
         return lost;
     }
 
