@@ -130,7 +130,7 @@ final class Draft {
                 && !chosen.get(column)
                 && rel.followsByItself(column)
                 && base.winner(column).namesItsParent()
-                && parent.hasAll(base.winner(column).parent())
+                && parent.any(base.winner(column).parent()::has)
                 && base.witnesses().stream()
                         .allMatch(other -> other.claim()
                                         .birth()
@@ -162,6 +162,16 @@ final class Draft {
     /** Whether its author has entered it as a new row, and another peer's has come first. An expect alone enters nothing. */
     boolean isAdopted() {
         return isNamed && !isDeleted && seen == null && base != null && base.own() == null;
+    }
+
+    /** Whether an edit has changed a part of its name that is no reference. */
+    boolean choosesANewNumber() {
+        return !isDeleted
+                && base instanceof Image row
+                && chosen.stream()
+                        .anyMatch(column -> !rel.isReference[column]
+                                && (rel.naming() != null ? rel.isName(column) : rel.keyPlace[column] >= 0)
+                                && !values[column].equals(row.values()[column]));
     }
 
     /** Whether it is one with others by its name, and has been given another. */

@@ -101,6 +101,9 @@ final class OwnEvents {
         } else if (!met.isEmpty() || draft.isParting()) {
             draft.typeRepeatedValues();
         }
+        if (draft.leavesOthers() && draft.base != null) {
+            leaveAcceptedNulls(draft.base);
+        }
         if (draft.endsOnlyItsOwnEntry()) {
             Image.Piece own = requireNonNull(requireNonNull(draft.base).own());
             erase(draft.rel, own.key(), own.life().ownBirth(), Tau.NONE, Claim.STAYS_HERE | Claim.OWN_ROW_ALONE);
@@ -137,6 +140,34 @@ final class OwnEvents {
         if (!logged.isEmpty()) {
             typedKeys.add(draft.key());
         }
+    }
+
+    /** An own NULL goes with the own entry. The values that it will clear at their origins stay hidden in the other entries until it gets there. */
+    private void leaveAcceptedNulls(Image row) {
+        Rel rel = row.rel();
+        for (Image.Witness other : row.witnesses()) {
+            Cell[] hidden = new Cell[rel.width];
+            for (int c = 0; other.statement().isEntry() && !other.statement().isOwn() && c < rel.width; c++) {
+                if (other.claim().cell(c) instanceof Cell theirs && theirs.value().isReal() && isErasable(theirs)) {
+                    int place = rel.place(c);
+                    hidden[c] = row.cells().get(c).stream()
+                            .filter(own -> own.kind() == Cell.Kind.NULL && !own.isInsert() && own.route().size() == 1 && theirs.age().isAtMost(own.saw()))
+                            .findFirst()
+                            .map(own -> cell(Value.NULL, Cell.Verb.UPDATE, own.age(), place, own.saw()))
+                            .orElse(null);
+                }
+            }
+            if (Arrays.stream(hidden).anyMatch(Objects::nonNull)) {
+                Life life = other.part().life();
+                Tau birth = life.birthOf(other.statement());
+                add(rel, other.part().key(), State.EDIT, new Claim(birth, null, List.of(), life.since(), 0, 0, Tau.NONE, hidden));
+            }
+        }
+    }
+
+    private boolean isErasable(Cell theirs) {
+        int origin = theirs.author().origin();
+        return theirs.route().tables().anyMatch(table -> plan.atlas.acceptsDeletes(table, origin, plan.self));
     }
 
     /** An edited row is no longer bound by a key. So the value that a key had shown its placeholder to be is filled in as well. */

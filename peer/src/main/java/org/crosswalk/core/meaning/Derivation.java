@@ -87,8 +87,9 @@ record Derivation(
                 && alone(row.rel(), cells) instanceof Image alone) {
             // A correction that has given another row this name is none of this one, and must not go to its home.
             // Nor is a reference that was written for another entry of the parent.
-            row = (cells.getFirst().isCorrection() || cells.getFirst().namesItsParent())
-                            && alone.winner(spot.column()).isInsert()
+            row = cells.getFirst().verb() == Cell.Verb.UPDATE
+                            || ((cells.getFirst().isCorrection() || cells.getFirst().namesItsParent())
+                            && alone.winner(spot.column()).isInsert())
                     ? alone
                     : row;
             cells = alone.cells().get(spot.column());
@@ -121,13 +122,6 @@ record Derivation(
     @Nullable
     List<Cell> lessOtherEntries(Spot spot, List<Cell> values) {
         Image row = row(spot.atom());
-        if (spot.atom() == target.anchor
-                && ghost == null
-                && Parting.lessLeftBehind(tables, row, values) instanceof List<Cell> rest
-                && rest.size() < values.size()
-                && !speaker.plan.unmetRights.isLimited(target.peer)) {
-            return orNull(rest, spot);
-        }
         if (row.witnesses().size() == 1
                 || spot.atom() != target.anchor
                 || !target.canMove

@@ -68,6 +68,9 @@ final class Destination {
                 && !hasBeenMovedAtHome()) {
             speaker.stop(rule);
         }
+        if (kind == Kind.RETURN && home != null && NamedParent.hasParted(derivation, home.birth())) {
+            kind = Kind.SUPPORT;
+        }
         if (kind == Kind.SUPPORT && NamedParent.entryAt(derivation, key) instanceof Home entry) {
             home = entry;
             kind = Kind.RETURN;
@@ -243,6 +246,7 @@ final class Destination {
             if (said != null
                     && derivation.speaksFor(witness.part().life().statements.get(i))
                     && Home.in(claim.homes(), target.table) instanceof Home theirs
+                    && !NamedParent.hasParted(derivation, theirs.birth())
                     && (strongest == null
                             || derivation.row(spot.atom()).rel().trust.compareStrength(said, strongest) < 0)) {
                 strongest = said;

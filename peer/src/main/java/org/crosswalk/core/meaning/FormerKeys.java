@@ -134,7 +134,7 @@ final class FormerKeys {
 
     /** Whether the row is stored here since before the correction, and was not given that here. */
     private static boolean lacks(Life life, Mark mark) {
-        return (life.isLive() || life.isRekeyed)
+        return (life.isLive() || life.isRekeyed || life.left.equals(mark.cell().age()))
                 && life.marks.stream()
                         .noneMatch(typed -> typed.column() == mark.column()
                                 && typed.cell().age().isAtLeast(mark.cell().age()))

@@ -89,6 +89,9 @@ final class Merge {
                 if (!isRestated(witness, column, said) && !isCleared(column, said.age(), parts)) {
                     typed.add(said);
                 }
+            } else if (witness.statement().isOwnUnderACorrectedKey() && isOwnNull(said)) {
+                typed.add(said.before(null));
+                hear(rel, said.next(), cells);
             } else if (said.saw().isNone() || !onlyNamesAnEntry(rel, witness, witnesses, column)) {
                 hear(rel, said, cells);
             }
@@ -163,6 +166,11 @@ final class Merge {
             }
         }
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
+    }
+
+    /** It goes on hiding the values of other entries that have come to the same key. */
+    private static boolean isOwnNull(Cell cell) {
+        return cell.kind() == Cell.Kind.NULL && !cell.isInsert() && cell.route().size() == 1;
     }
 
     /** A child that names its parent says nothing of what that is called. */

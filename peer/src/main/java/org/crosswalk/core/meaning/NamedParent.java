@@ -119,6 +119,22 @@ final class NamedParent {
         return null;
     }
 
+    /** Whether this entry has left a child's parent to another peer's. A copy of the child by a longer route still names its home. */
+    static boolean hasParted(Derivation child, Tau entry) {
+        if (child.ghost() != null || !(child.target().namesake instanceof Cover.Parent parent)) {
+            return false;
+        }
+        Stamps meant = child.row(parent.atom())
+                .winner(parent.reference().columns().getFirst())
+                .parent();
+        if (meant.size() < 2 || !meant.has(entry)) {
+            return false;
+        }
+        Access access = access(child.tables(), parent);
+        return child.tables().find(access, nameIn(child.match(), parent, access)).stream()
+                .anyMatch(row -> Referents.isOf(row, meant) && !Referents.isOf(row, Stamps.of(entry)));
+    }
+
     /**
      * Whether a support is only gathered from children, and its row has been entered at the target or beyond. The entry's return then carries its values.
      * As a support it would keep the row there under a name that it has given up, also while the children are yet to follow.

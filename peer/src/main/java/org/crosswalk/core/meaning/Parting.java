@@ -83,32 +83,6 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                 .toList();
     }
 
-    /**
-     * An own row with an id keeps its patches when it leaves a name to another peer's entry, until their senders have heard of that. It does not send those
-     * corrections on meanwhile, or they would come round as its own.
-     */
-    static List<Cell> lessLeftBehind(Tables now, Image row, List<Cell> values) {
-        if (row.rel().naming == null
-                || row.life().patches.isEmpty()
-                || row.life().marks.isEmpty()
-                || !(row.own() instanceof Image.Piece own)
-                || row.isShared()) {
-            return values;
-        }
-        Tau renamed = IntStream.of(row.rel().naming)
-                .mapToObj(row::winner)
-                .filter(name -> name.verb() == Cell.Verb.UPDATE && name.route().size() == 1)
-                .map(Cell::age)
-                .reduce(Tau.NONE, Tau::max);
-        List<Cell> rest =
-                State.minus(values, cell -> cell.isCorrection() && cell.age().isBefore(renamed));
-        return rest.size() < values.size()
-                        && now.before(renamed).row(row.rel(), own.key()) instanceof Image merged
-                        && merged.isShared()
-                ? rest
-                : values;
-    }
-
     /** What the ghost of such an entry still says is nothing to the row that has stayed. */
     static boolean isForAnEntryThatHasLeft(Claim patch, Life row, Stamps supported) {
         return patch.is(Claim.LATE)
