@@ -148,7 +148,6 @@ public final class Editor implements VisibleRows {
         SideEffects besides = new SideEffects(plan, constraints, visibility, new Tables(plan, rows.present()), sheet);
         permission.toCauseAll(besides::foreseen);
         shownEffects = besides::shown;
-        new SharedEntries(plan, new Tables(plan, rows.present())).requireOwnNumbers(sheet.drafts());
         events = new OwnEvents(plan, rows, visibility, constraints, stamp);
         events.log(sheet);
         return events.changes();

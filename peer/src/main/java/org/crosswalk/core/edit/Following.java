@@ -48,6 +48,16 @@ final class Following {
         return new Claim(row.entryIn(part), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells);
     }
 
+    /** A new number for a row that several peers have entered is one for each entry that its author sees, since they may part later. */
+    static List<Claim> forEachEntry(Image row, Image.Piece part, Claim edit) {
+        List<Tau> entries = row.life().entries().stream().filter(part.life().births()::has).toList();
+        return entries.size() < 2
+                ? List.of(edit)
+                : entries.stream()
+                        .map(birth -> new Claim(birth, null, List.of(), edit.latest(), 0, 0, Tau.NONE, edit.cells()))
+                        .toList();
+    }
+
     /** Likewise for an undo. Each reference is for the parent that the row had before. */
     static Claim back(Image row, Image before, Image.Piece part, Map<Integer, Value> key, Tau stamp) {
         Claim edit = edit(row, part, key, stamp);

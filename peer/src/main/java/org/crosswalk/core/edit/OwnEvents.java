@@ -280,12 +280,11 @@ final class OwnEvents {
                 .filter(draft.typed::get)
                 .boxed()
                 .collect(Collectors.toMap(c -> c, c -> draft.spelled[c]));
-        base.parts()
-                .forEach(part -> add(
-                        draft.rel,
-                        part.key(),
-                        State.EDIT,
-                        Following.edit(base, part, key, stamp, column -> !draft.cascaded.get(column))));
+        for (Image.Piece part : base.parts()) {
+            Claim edit = Following.edit(base, part, key, stamp, column -> !draft.cascaded.get(column));
+            (draft.rel.isParent && draft.choosesANewNumber() ? Following.forEachEntry(base, part, edit) : List.of(edit))
+                    .forEach(each -> add(draft.rel, part.key(), State.EDIT, each));
+        }
         if (draft.hasTypedAValue()) {
             update(draft, base, met);
         }

@@ -33,9 +33,7 @@ final class LeftCorrections {
                 || !row.parts().getFirst().key().equals(speaker.key)) {
             return;
         }
-        Tau renamed = rel.naming == null ? Tau.max(row.life().since, row.life().lastCame()) : Arrays.stream(rel.naming)
-                .mapToObj(column -> row.winner(column).age())
-                .reduce(Tau.NONE, Tau::max);
+        Tau renamed = namedAt(row);
         if (IntStream.range(0, rel.width)
                         .allMatch(column -> heard(row, column, renamed).findAny().isEmpty())
                 || !(stayed(speaker.tables, row, renamed) instanceof Image stayed)) {
@@ -63,6 +61,13 @@ final class LeftCorrections {
                     speaker.source(Derivation.mix(birth.hash(), renamed.hash())),
                     Claim.patch(birth, 0, ends)));
         }
+    }
+
+    /** When the last of its entries got its name. */
+    private static Tau namedAt(Image row) {
+        return row.rel().naming instanceof int[] naming
+                ? Arrays.stream(naming).mapToObj(column -> row.winner(column).age()).reduce(Tau.NONE, Tau::max)
+                : Tau.max(row.life().since, row.life().lastCame());
     }
 
     /** The values from before this time that are not those of a row's own entrants, whether they have been ended here or not. */
@@ -94,6 +99,7 @@ final class LeftCorrections {
                 .stream()
                 .flatMap(key -> Stream.ofNullable(before.row(row.rel(), key)))
                 .flatMap(merged -> Stream.ofNullable(stayed(now, merged, own)))
+                .filter(holder -> namedAt(holder).isBefore(renamed))
                 .findFirst()
                 .orElse(null);
     }

@@ -1,11 +1,15 @@
 package org.crosswalk.core.meaning;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
+import org.crosswalk.model.value.Value;
 
 /**
  * Several peers have entered one row, and only some of their entries leave it or get a new name. The row goes on as the oldest of the others, and keeps
@@ -39,6 +43,8 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                 Stamps ahead = row.entries().only(birth -> !entries.has(birth));
                 parted.add(row.only(row.births.only(birth -> !ahead.has(birth)), entries));
                 parted.add(row.only(ahead, ahead));
+            } else if (staying.size() == 0 && byNewKey(entries).size() > 1) {
+                byNewKey(entries).forEach(some -> parted.add(row.only(some, some)));
             } else if (staying.size() == 0) {
                 parted.add(row.only(row.births.only(birth -> !back.has(birth) || !isEntry(birth)), entries));
             } else {
@@ -49,6 +55,27 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
             }
         }
         return parted;
+    }
+
+    /** Those that corrections take to one key are together. All are, unless each has a correction of its own. */
+    private Collection<Stamps> byNewKey(Stamps entries) {
+        Map<List<Value>, Stamps> groups = new LinkedHashMap<>();
+        for (Tau entry : entries.stream().toList()) {
+            Life edits = new Life();
+            edits.marks = State.minus(marks, mark -> !mark.birth().equals(entry));
+            edits.patches = inputs.stream()
+                    .map(Statement::claim)
+                    .filter(patch -> !patch.exists() && patch.birth().equals(entry))
+                    .toList();
+            edits.statements = State.minus(
+                    inputs, input -> !input.claim().exists() || !input.claim().birth().equals(entry));
+            Map<Integer, Value> key = rel.isParent && rel.naming == null ? CorrectedKey.of(rel, edits) : Map.of();
+            if (key.isEmpty()) {
+                return List.of(entries);
+            }
+            groups.merge(List.copyOf(key.values()), Stamps.of(entry), Stamps::with);
+        }
+        return groups.values();
     }
 
     /** Whether an entry of a row of an earlier moment has since got another key, while the row has stayed. The row's corrections are no longer for it. */
