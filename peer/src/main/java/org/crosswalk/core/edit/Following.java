@@ -50,7 +50,8 @@ final class Following {
 
     /** A new number for a row that several peers have entered is one for each entry that its author sees, since they may part later. */
     static List<Claim> forEachEntry(Image row, Image.Piece part, Claim edit) {
-        List<Tau> entries = row.life().entries().stream().filter(part.life().births()::has).toList();
+        List<Tau> entries =
+                row.life().entries().stream().filter(part.life().births()::has).toList();
         return entries.size() < 2
                 ? List.of(edit)
                 : entries.stream()

@@ -148,10 +148,15 @@ final class OwnEvents {
         for (Image.Witness other : row.witnesses()) {
             Cell[] hidden = new Cell[rel.width];
             for (int c = 0; other.statement().isEntry() && !other.statement().isOwn() && c < rel.width; c++) {
-                if (other.claim().cell(c) instanceof Cell theirs && theirs.value().isReal() && isErasable(theirs)) {
+                if (other.claim().cell(c) instanceof Cell theirs
+                        && theirs.value().isReal()
+                        && isErasable(theirs)) {
                     int place = rel.place(c);
                     hidden[c] = row.cells().get(c).stream()
-                            .filter(own -> own.kind() == Cell.Kind.NULL && !own.isInsert() && own.route().size() == 1 && theirs.age().isAtMost(own.saw()))
+                            .filter(own -> own.kind() == Cell.Kind.NULL
+                                    && !own.isInsert()
+                                    && own.route().size() == 1
+                                    && theirs.age().isAtMost(own.saw()))
                             .findFirst()
                             .map(own -> cell(Value.NULL, Cell.Verb.UPDATE, own.age(), place, own.saw()))
                             .orElse(null);
@@ -160,7 +165,11 @@ final class OwnEvents {
             if (Arrays.stream(hidden).anyMatch(Objects::nonNull)) {
                 Life life = other.part().life();
                 Tau birth = life.birthOf(other.statement());
-                add(rel, other.part().key(), State.EDIT, new Claim(birth, null, List.of(), life.since(), 0, 0, Tau.NONE, hidden));
+                add(
+                        rel,
+                        other.part().key(),
+                        State.EDIT,
+                        new Claim(birth, null, List.of(), life.since(), 0, 0, Tau.NONE, hidden));
             }
         }
     }
@@ -476,6 +485,7 @@ final class OwnEvents {
                         || (isOwn && rel.naming() != null && !draft.hasTyped(rel.naming())));
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
+                .filter(cell -> !isOwn || !isRepeatedFromAParent(draft, cell))
                 .filter(cell -> !isOwn || !cell.hasComeHome() || isNumberFromAfar(rel, column, cell))
                 .findFirst()
                 .orElse(null);
@@ -487,6 +497,11 @@ final class OwnEvents {
         Cell.Verb verb = isOwn && !old.isInsert() && rel.isName(column) ? Cell.Verb.UPDATE : Cell.Verb.INSERT;
         Cell repeated = cell(value, verb, isOwn ? old.age() : stamp, rel.place(column), Tau.max(saw, old.saw()));
         return Seen.asBefore(isSameRow ? repeated.asOldAs(old) : repeated, old).takenAlong();
+    }
+
+    /** Another peer has sent it back to an own child. That goes on under the new key, and ends if the parent loses the value. */
+    private static boolean isRepeatedFromAParent(Draft child, Cell cell) {
+        return !child.rel.isParent && cell.route().isReturned && cell.isInsert();
     }
 
     /** Such a correction would not follow a new id in time. A relay on a circle then flips between the two numbers, and the correction is lost. */

@@ -88,8 +88,9 @@ record Derivation(
             // A correction that has given another row this name is none of this one, and must not go to its home.
             // Nor is a reference that was written for another entry of the parent.
             row = cells.getFirst().verb() == Cell.Verb.UPDATE
-                            || ((cells.getFirst().isCorrection() || cells.getFirst().namesItsParent())
-                            && alone.winner(spot.column()).isInsert())
+                            || ((cells.getFirst().isCorrection()
+                                            || cells.getFirst().namesItsParent())
+                                    && alone.winner(spot.column()).isInsert())
                     ? alone
                     : row;
             cells = alone.cells().get(spot.column());

@@ -128,7 +128,9 @@ final class FormerKeys {
                         key,
                         List.of(new Value.Int(rel.index), Value.NULL),
                         0,
-                        speaker.source(Derivation.mix(mark.stamp().hash() + mark.column(), mark.birth().hash() + key.hashCode())),
+                        speaker.source(Derivation.mix(
+                                mark.stamp().hash() + mark.column(),
+                                mark.birth().hash() + key.hashCode())),
                         new Mark(mark.birth(), mark.column(), number).asClaim(rel.width, Tau.NONE))));
     }
 

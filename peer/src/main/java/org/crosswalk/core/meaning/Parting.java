@@ -68,7 +68,8 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                     .filter(patch -> !patch.exists() && patch.birth().equals(entry))
                     .toList();
             edits.statements = State.minus(
-                    inputs, input -> !input.claim().exists() || !input.claim().birth().equals(entry));
+                    inputs,
+                    input -> !input.claim().exists() || !input.claim().birth().equals(entry));
             Map<Integer, Value> key = rel.isParent && rel.naming == null ? CorrectedKey.of(rel, edits) : Map.of();
             if (key.isEmpty()) {
                 return List.of(entries);

@@ -20,7 +20,7 @@ public final class Route {
     private static final int BESIDE = 2;
 
     /** Its last hop was into a home. */
-    final boolean isReturned;
+    public final boolean isReturned;
     /** It has entered some column twice. */
     public final boolean isCopy;
 
