@@ -14,15 +14,16 @@
 
 ## A newcomer's exam
 
-This is still open. Bob gets the number of Ann, who was deleted, and a new placeholder. But if no value of his exam differs from hers, it keeps the id that a host had filled in for hers. An enrolment has no such values at all.
+Bob gets the number of Ann, who was deleted, and a new placeholder. But if no value of his exam differed from hers, it kept the id that a host had filled in for hers. An enrolment has no such values at all.
 The contract does not allow that: an update of a derived row "never shows in a later row that reuses the key".
 
 A cure of twenty lines in `IdChoice.wasFilledForAnother` also compares the parents that the two exams name. It passes `4-a-newcomers-exam-gets-no-id-that-was-filled-for-another`, and an Ann who is entered again as she was keeps both ids.
-It is in 5e926234, and was left out, since it breaks the invariant above. Stores were written without the cure, marked as of format 15, and opened with it:
+Its first form, 5e926234, was left out, since it breaks the invariant above. Stores were written without the cure, marked as of format 15, and opened with it:
 
 | the host had | after the upgrade |
 |---|---|
 | entered an appeal for his exam, under that id | Ann's delete and Bob's insert are held |
 | corrected that id | his exam has a placeholder again |
 
-The cure needs an insert to say that it was made since format 16, as it now says of format 15. That is a change of the stored form.
+So an insert now says that it was made since format 17, by one more byte in its support, and only such an exam gets another id. One that was entered earlier keeps the id that it has shown with.
+`3925fc24-ids.zip` has both rows of that table, and `UpgradedIdsTest` opens it.

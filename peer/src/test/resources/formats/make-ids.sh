@@ -15,6 +15,7 @@ CREATE TABLE student (id INTEGER PRIMARY KEY, no TEXT NOT NULL UNIQUE, name TEXT
 CREATE TABLE exam (id INTEGER PRIMARY KEY, student INTEGER NOT NULL REFERENCES student ON UPDATE CASCADE ON DELETE CASCADE,
   course TEXT NOT NULL, grade INTEGER, remark TEXT, UNIQUE (student, course));
 CREATE TABLE fee (id INTEGER PRIMARY KEY, student INTEGER NOT NULL REFERENCES student ON UPDATE CASCADE ON DELETE CASCADE);
+CREATE TABLE appeal (id INTEGER PRIMARY KEY, exam INTEGER NOT NULL REFERENCES exam ON UPDATE CASCADE ON DELETE CASCADE);
 SQL
 done
 cat >network/peers/north/schema.sql <<SQL
@@ -112,6 +113,17 @@ fill south D1 132
 use west D1 133
 use south E1 142
 sql west "INSERT INTO exam VALUES (143, $(of E1), 'ART', 9, 'of 143')"
+
+# The same for an exam with an id, where no value tells the newcomer's exam from it. South appeals against his, and west corrects its id.
+enter north L1 Lea
+for peer in south west; do
+    sql $peer "UPDATE student SET id = 201 WHERE no = 'L1'"
+    sql $peer "UPDATE exam SET id = 201 WHERE student = 201"
+done
+sql north "DELETE FROM student WHERE no = 'L1'"
+enter north L1 Lou
+sql south "INSERT INTO appeal SELECT 202, id FROM exam WHERE student = $(of L1)"
+sql west "UPDATE exam SET id = 203 WHERE student = $(of L1)"
 
 # A student is deleted and entered again as she was, and one without an id is replaced.
 enter north G1 Gil

@@ -75,9 +75,11 @@ public record Claim(
     static final int KEPT_COPY = 32768;
 
     /** The value of a support whose row inherits no children from one that its transaction ends. A transaction that keeps such children only replaces their parent. */
-    public static final Value NEWCOMER = new Value.Text("n");
-    /** That of the support of any other insert. Format 14 and earlier wrote false and true for these two. */
-    public static final Value ENTERED = new Value.Text("");
+    public static final Value NEWCOMER = new Value.Text("N");
+    /** That of the support of any other insert. For these two, formats 15 and 16 wrote "n" and "", and earlier ones false and true. */
+    public static final Value ENTERED = new Value.Text("E");
+
+    private static final List<Value> NEWCOMERS = List.of(NEWCOMER, new Value.Text("n"), new Value.Bool(false));
 
     public static final Claim NOTHING = patch(Tau.NONE, 0, new Cell[0]);
 
@@ -114,12 +116,17 @@ public record Claim(
     }
 
     boolean isNewcomer() {
-        return support().value().equals(NEWCOMER) || support().value().equals(new Value.Bool(false));
+        return NEWCOMERS.contains(support().value());
     }
 
     /** Whether it goes back to an insert of format 15 or later. An earlier one must keep the id that it had then, since logged edits name it by that. */
     boolean isEnteredSinceFormat15() {
         return support().value() instanceof Value.Text;
+    }
+
+    /** The same for format 17. */
+    boolean isEnteredSinceFormat17() {
+        return support().value().equals(ENTERED) || support().value().equals(NEWCOMER);
     }
 
     /** The transaction that entered the row. */

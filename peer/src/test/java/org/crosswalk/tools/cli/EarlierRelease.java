@@ -20,7 +20,8 @@ enum EarlierRelease {
     FORMAT_12("add9c172"),
     FORMAT_13("57ca0f9c"),
     FORMAT_14("ddbad5c7"),
-    FORMAT_15("7673e4d9");
+    FORMAT_15("7673e4d9"),
+    FORMAT_16("3925fc24");
 
     private final String commit;
 

@@ -43,7 +43,8 @@ import org.junit.jupiter.params.provider.EnumSource;
             "FORMAT_12",
             "FORMAT_13",
             "FORMAT_14",
-            "FORMAT_15"
+            "FORMAT_15",
+            "FORMAT_16"
         })
 class UpgradeTest {
     private static final List<String> PEERS = List.of("west", "laptop", "south", "north");
@@ -178,8 +179,15 @@ class UpgradeTest {
                                         "south.exam,removed",
                                         "south.exam,added",
                                         "west.result,added");
-                            case FORMAT_8, FORMAT_9, FORMAT_10, FORMAT_11, FORMAT_12, FORMAT_13, FORMAT_14, FORMAT_15 ->
-                                List.of();
+                            case FORMAT_8,
+                                    FORMAT_9,
+                                    FORMAT_10,
+                                    FORMAT_11,
+                                    FORMAT_12,
+                                    FORMAT_13,
+                                    FORMAT_14,
+                                    FORMAT_15,
+                                    FORMAT_16 -> List.of();
                         });
     }
 
