@@ -37,7 +37,21 @@ record Foundlings(Reading reading) {
         if (!(holder.apply(reading.shown().now()).orElse(null) instanceof Image parent)) {
             return false;
         }
+        if (child.witnesses().stream().anyMatch(insert -> isKeptInAnother(parent, noted(child, insert, reference)))) {
+            return true;
+        }
         Tau taken = since(parent, reference.parentColumns());
+        if (find(parent, after(taken)).orElse(null) instanceof Image next
+                && child.witnesses().stream()
+                        .filter(insert -> Stream.of(taken, next.life().since())
+                                .anyMatch(giver ->
+                                        giver.origin() != insert.claim().root().origin()))
+                        .map(insert -> noted(child, insert, reference))
+                        .filter(noted -> births(parent).noneMatch(noted::has))
+                        .flatMap(noted -> goneUnderAnotherNumber(next, noted, taken).stream())
+                        .anyMatch(gone -> find(gone, reading.shown().now()).isEmpty())) {
+            return true;
+        }
         List<Image> others = reading.whole().transactions().stream()
                 .flatMap(txn -> Stream.concat(holder.apply(after(txn)).stream(), goneNamesakes(parent, after(txn))))
                 .filter(other -> !areOne(other, parent))
@@ -75,6 +89,63 @@ record Foundlings(Reading reading) {
             }
         }
         return false;
+    }
+
+    /** The one who was meant had gone under another number before this one's owner came. Only a hold keeps her, and makes the two one row. */
+    private boolean isKeptInAnother(Image parent, Stamps noted) {
+        List<Life> lives = parent.parts().stream()
+                .map(Image.Piece::life)
+                .filter(Life::isLive)
+                .toList();
+        return lives.stream().anyMatch(kept -> kept.births().any(noted::has))
+                && lives.stream()
+                        .filter(other -> !other.births().any(noted::has))
+                        .anyMatch(other -> after(other.since().txn()).rows(parent.rel()).stream()
+                                .filter(next -> births(next).anyMatch(other.births()::has))
+                                .anyMatch(next -> goneUnderAnotherNumber(
+                                                next, noted, other.since().txn())
+                                        .filter(gone -> find(
+                                                        gone,
+                                                        reading.whole()
+                                                                .before(other.since()
+                                                                        .txn()))
+                                                .isEmpty())
+                                        .isPresent()));
+    }
+
+    /** With ids: one of these births that is gone by now, and whose number was not this row's when that came, or when she went if that was sooner. */
+    private Optional<Image> goneUnderAnotherNumber(Image next, Stamps births, Tau taken) {
+        Rel rel = next.rel();
+        if (!(rel.naming() instanceof int[] name)
+                || births.size() == 0
+                || next.isGathered()
+                || births(next).anyMatch(births::has)) {
+            return Optional.empty();
+        }
+        Tau came = next.life().since().txn();
+        return reading.whole().transactions().stream()
+                .filter(txn -> txn.isAtMost(taken))
+                .sorted()
+                .flatMap(txn -> after(txn).rows(rel).stream())
+                .filter(row -> births.has(row.life().birth()))
+                .reduce((_, later) -> later)
+                .filter(last -> isEntered(last)
+                        && find(last, reading.whole().now()).isEmpty()
+                        && (find(last, after(came)).isPresent()
+                                || find(last, reading.whole().before(came)).isEmpty())
+                        && reading
+                                .whole()
+                                .now()
+                                .state(rel, last.parts().getFirst().key())
+                                .lives(rel)
+                                .stream()
+                                .noneMatch(
+                                        life -> life.birth().equals(last.life().birth()) && life.isHidden())
+                        && IntStream.of(name)
+                                .anyMatch(column -> !rel.isReference[column]
+                                        && last.values()[column].isReal()
+                                        && next.values()[column].isReal()
+                                        && !last.values()[column].equals(next.values()[column])));
     }
 
     /** The child's author had entered the parent by then, under the name that it still has. It was one with the other until that left, and keeps its children. */
@@ -173,11 +244,11 @@ record Foundlings(Reading reading) {
                                 .anyMatch(edit -> edit.origin() == later.root().origin()));
     }
 
-    /** By a duplicate, or by a transaction that keeps its children. */
+    /** By a duplicate, or by a transaction that keeps its children. Entries that have joined it since do not count. */
     private static boolean isReplacedAtOnce(Life left, Image next) {
+        Claim entry = next.life().statements().getFirst().claim();
         return left.left().equals(next.life().since())
-                && (next.support().is(Claim.MOVED)
-                        || !next.support().support().value().equals(Claim.NEWCOMER));
+                && (entry.is(Claim.MOVED) || !entry.support().value().equals(Claim.NEWCOMER));
     }
 
     private static boolean differ(Image one, Image other) {

@@ -10,6 +10,7 @@ import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.PassedKeys;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Stamps;
+import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
@@ -30,7 +31,7 @@ record PassedKeyFinder(
         }
         for (Reference reference : constraints.of(item.rel()).children()) {
             if (reference.parent().of(item.now()) instanceof Value[] values
-                    && mayHaveTakenOver(item, sound, reference)) {
+                    && (mayHaveTakenOver(item, sound, reference) || inheritsAnId(item) || joinsAKeptRow(item))) {
                 constraints
                         .having(reference.child(), values, Integer.MAX_VALUE)
                         .forEach(child -> test(child, reference, found));
@@ -66,6 +67,30 @@ record PassedKeyFinder(
                 || (!reference.parent().access().isKey() && reference.parent().differ(sound, parent.now()));
     }
 
+    /** With ids, a newcomer can get the id of a row that has had its name under another key, so that no child of that changes. */
+    private static boolean inheritsAnId(TrialRow parent) {
+        return parent.rel().naming() != null
+                && parent.now() instanceof Value[] now
+                && parent.shownNow instanceof ShownRow is
+                && !is.isMoved
+                && !ShownRow.isOneRow(parent.shownBefore, is)
+                && !now[parent.rel().key[0]].equals(
+                        Unknown.usual(parent.row().key.getFirst()));
+    }
+
+    /** With ids, a newcomer can become one with a row that only a hold keeps, and change none of its values. */
+    private boolean joinsAKeptRow(TrialRow parent) {
+        return parent.rel().naming() != null
+                && visibility.hasHolds()
+                && shown(parent.row()) instanceof Image row
+                && row.parts().size() > 1
+                && row.parts().stream().anyMatch(part -> part.life().isLive() && isOnlyKept(row.rel(), part.key()));
+    }
+
+    private boolean isOnlyKept(Rel rel, List<Value> key) {
+        return visibility.hasHolds() && rows.present().state(rel, key).live(rel) == null;
+    }
+
     /** A short cut: most keys have only ever had one row. */
     private boolean mayHavePassedOn(Image child, Reference reference) {
         Value[] spelled = new Value[reference.child().columns().length];
@@ -84,6 +109,7 @@ record PassedKeyFinder(
                 || (parent.naming() != null
                         && meant.size() > 0
                         && !(lives.getFirst().isLive()
+                                && !isOnlyKept(parent, key)
                                 && meant.any(lives.getFirst().births()::has)));
     }
 

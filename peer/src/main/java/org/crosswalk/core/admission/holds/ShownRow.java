@@ -21,9 +21,9 @@ final class ShownRow {
 
     final Tau birth;
     final int placeholders;
+    final boolean isMoved;
     private final List<LivePart> parts = new ArrayList<>(1);
     private final long identity;
-    private final boolean isMoved;
 
     /** Also if that was on its way here. */
     private final boolean isGathered;
