@@ -611,6 +611,7 @@ final class OwnEvents {
         return rows.get(rel, seen.key()).state().live(rel) instanceof Life present
                         && !present.births().has(seen.life().birth())
                         && seen.life().births().has(present.birth())
+                        && seen.life().statements().stream().noneMatch(support -> support.isOwn() && !support.claim().homes().isEmpty())
                 ? present.birth()
                 : seen.life().ownBirth();
     }

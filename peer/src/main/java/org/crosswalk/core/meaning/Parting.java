@@ -49,8 +49,12 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                 parted.add(row.only(row.births.only(birth -> !back.has(birth) || !isEntry(birth)), entries));
             } else {
                 parted.add(row.only(row.births.only(birth -> !renamed.has(birth)), staying));
-                if (row.entries().any(renamed::has)) {
-                    parted.add(row.only(renamed, row.entries().only(renamed::has)));
+                // One that had left may come back with a correction.
+                Stamps leaving = row.entries().any(renamed::has)
+                        ? row.entries().only(renamed::has)
+                        : renamed.only(birth -> supported.has(birth) && isEntry(birth));
+                if (leaving.size() > 0) {
+                    parted.add(row.only(renamed, leaving));
                 }
             }
         }
