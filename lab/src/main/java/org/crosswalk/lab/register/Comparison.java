@@ -17,7 +17,7 @@ import org.crosswalk.model.value.Value;
 
 /** Plays a history on real engines and on the {@link Model}, and compares them after each turn. It skips what the model does not allow. */
 final class Comparison {
-    private record Undoable(String peer, String transaction, Model before, boolean takesAway) {}
+    private record Undoable(String peer, String transaction, Model before, boolean takesAway, List<Act> acts) {}
 
     private final Consortium consortium;
     private final Campuses campuses;
@@ -83,11 +83,14 @@ final class Comparison {
             return Optional.empty();
         }
         Outcome outcome = campuses.commit(peer, edits);
-        if (outcome instanceof Outcome.Committed answer) {
+        if (refusesAPassedNumber(outcome, acts)) {
+            model = before;
+            return compareAll();
+        } else if (outcome instanceof Outcome.Committed answer) {
             takesAway |= acts.stream()
                     .anyMatch(
                             act -> act.verb() == Act.Verb.DELETE || act.cells().containsValue(Value.NULL));
-            undoable.add(new Undoable(peer, answer.transaction(), before, takesAway));
+            undoable.add(new Undoable(peer, answer.transaction(), before, takesAway, acts));
         }
         return judge(outcome);
     }
@@ -108,12 +111,29 @@ final class Comparison {
         Outcome outcome = campuses.undo(peer, last.transaction);
         boolean mayBeAccepted = last.takesAway && consortium.policy() == Consortium.Policy.ACCEPT_DELETES;
         if (outcome instanceof Outcome.Refused refusal
-                && (mayBeAccepted || refusal.message().contains("left nothing to undo"))) {
+                && (mayBeAccepted
+                        || isToBeTypedBack(outcome, last)
+                        || refusal.message().contains("left nothing to undo"))) {
             undoable.clear();
             return Optional.empty();
         }
         model = undoable.removeLast().before;
         return judge(outcome);
+    }
+
+    /** A known issue, with its way on. {@link Renumberings} has the exact conditions. */
+    private boolean refusesAPassedNumber(Outcome outcome, List<Act> acts) {
+        return Renumberings.says(outcome, Renumberings.ONE_BY_ONE)
+                && consortium.shapes().size() > 2
+                && acts.size() > 1
+                && acts.stream().anyMatch(act -> act.verb() == Act.Verb.RENAME);
+    }
+
+    /** Likewise. */
+    private boolean isToBeTypedBack(Outcome outcome, Undoable undone) {
+        return refusesAPassedNumber(outcome, undone.acts)
+                || (Renumberings.says(outcome, Renumberings.TYPE_BACK)
+                        && undone.acts.stream().anyMatch(act -> act.verb() == Act.Verb.RENAME));
     }
 
     private Optional<Difference> judge(Outcome outcome) {

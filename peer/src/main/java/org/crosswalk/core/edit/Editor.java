@@ -59,6 +59,9 @@ public final class Editor implements VisibleRows {
     /** Those that are known only once the changes are applied, and once they show. */
     private Supplier<Stream<RowEffect>> appliedEffects = Stream::of, shownEffects = Stream::of;
 
+    /** Likewise the checks of the numbers that an undo brings back. */
+    private Runnable appliedNumbers = () -> {}, shownNumbers = () -> {};
+
     private Predicate<Tau> isRefused = _ -> false;
     private boolean hasRun;
     private Edit.@Nullable Undo undo;
@@ -138,7 +141,11 @@ public final class Editor implements VisibleRows {
     public List<Change> changes(Tau stamp, List<Edit.Expect> expects) {
         if (undo != null) {
             permission.toUndo(undo, rows.batch);
-            List<Change> changes = new Undoing(plan, rows, constraints, visibility.tables(), undo).changes(stamp);
+            UndoneNumbers numbers = new UndoneNumbers(plan);
+            List<Change> changes =
+                    new Undoing(plan, rows, constraints, visibility.tables(), undo).changes(stamp, numbers);
+            appliedNumbers = numbers.watch(rows.present());
+            shownNumbers = numbers.watch(visibility);
             appliedEffects = effectsOfUndo(changes, rows.present());
             shownEffects = effectsOfUndo(changes, visibility);
             return changes;
@@ -159,10 +166,13 @@ public final class Editor implements VisibleRows {
                 .flatMap(turn -> turn.effects(changes.getFirst().body.latest()));
     }
 
-    private Outcome.@Nullable Refused refusalOf(Supplier<Stream<RowEffect>> effects) {
+    private Outcome.@Nullable Refused refusalOf(Supplier<Stream<RowEffect>> effects, Runnable numbers) {
         try {
             permission.toCauseAll(effects);
+            numbers.run();
             return null;
+        } catch (Refusal refusal) {
+            return refusal.outcome;
         } catch (ForbiddenException e) {
             return new Outcome.Refused(ForbiddenException.CODE, String.valueOf(e.getMessage()));
         }
@@ -170,7 +180,7 @@ public final class Editor implements VisibleRows {
 
     /** After the changes have been applied: an own mapping must not have beaten a typed value, or taken its row away. */
     public Outcome.@Nullable Refused checkThatAllShows() {
-        if (refusalOf(appliedEffects) instanceof Outcome.Refused refusal) {
+        if (refusalOf(appliedEffects, appliedNumbers) instanceof Outcome.Refused refusal) {
             return refusal;
         }
         if (events == null
@@ -190,7 +200,7 @@ public final class Editor implements VisibleRows {
 
     /** Once it is uncovered. Mappings have also read what is hidden, so readers may lack a row that was named, or see another value than was typed. */
     public Outcome.@Nullable Refused checkWhatReadersSee() {
-        if (refusalOf(shownEffects) instanceof Outcome.Refused refusal) {
+        if (refusalOf(shownEffects, shownNumbers) instanceof Outcome.Refused refusal) {
             return refusal;
         }
         try {

@@ -34,10 +34,21 @@ final class PeerCircles {
         return Graphs.hasCycle(neighbours);
     }
 
+    boolean areAPair() {
+        return links.nodes().size() <= 2;
+    }
+
+    boolean goBeyondARelay() {
+        String self = plan.peerName(plan.self);
+        return Graphs.reachableNodes(links, self).size()
+                > links.successors(self).size() + 1;
+    }
+
     boolean needARelayTo(int peer) {
         String self = plan.peerName(plan.self);
         String other = plan.peerName(peer);
-        return !links.hasEdgeConnecting(self, other)
+        return peer != plan.self
+                && !links.hasEdgeConnecting(self, other)
                 && Graphs.reachableNodes(links, self).contains(other);
     }
 

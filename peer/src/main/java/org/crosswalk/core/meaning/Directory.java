@@ -197,6 +197,11 @@ final class Directory {
     /** Whether a row was another than this id's for as long as that lived, and has only taken over its name. */
     private boolean isSuccessor(Image holder, Value id) {
         List<Image.Piece> ghosts = unbound.ghosts(rel, List.of(id));
+        if (!ghosts.isEmpty()
+                && isForOtherParents(
+                        Merge.of(rel, ghosts.getFirst().key(), ghosts.getFirst().life()), holder)) {
+            return true;
+        }
         return !ghosts.isEmpty()
                 && !hasComeToTheName(ghosts.getFirst().life(), holder)
                 && Sameness.hasTakenOver(
@@ -205,6 +210,16 @@ final class Directory {
                         ghosts.getFirst().life())
                 && !(remembered(Binding.FOUND) instanceof Cell former
                         && former.saw().equals(holder.life().birth));
+    }
+
+    /** A row that has left follows its parents no more, so its references may spell their numbers' next owners. */
+    private boolean isForOtherParents(Image ghost, Image holder) {
+        return Arrays.stream(rel.byName().columns())
+                .anyMatch(column -> ghost.winner(column).namesItsParent()
+                        && holder.winner(column).namesItsParent()
+                        && !ghost.winner(column)
+                                .parent()
+                                .any(holder.winner(column).parent()::has));
     }
 
     /** A hidden row goes on getting new names. One that it gets after the holder makes the two one. */

@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -112,7 +114,10 @@ final class Merge {
                         && !countsLate(said, part, parts, isOwn && !isSaidAgain(said, part, column))) {
                     said = said.next();
                 }
-                hear(rel, said, cells);
+                boolean isOutdated = said != null
+                        && rel.isName(column)
+                        && wasRenamedSince(new Mark(patch.birth(), column, said), parts, witnesses);
+                hear(rel, isOutdated ? requireNonNull(said).replaced() : said, cells);
             }
             for (Mark mark : part.life().marks) {
                 if (mark.column() == column
@@ -123,7 +128,7 @@ final class Merge {
                                             && (wasLeft(mark, parts, witnesses)
                                                     || wasRenamedSince(mark, parts, witnesses))
                                     ? mark.cell().replaced().seeingOnly(Tau.NONE)
-                                    : mark.cell());
+                                    : withRepeatedParents(mark, part, witnesses));
                 }
             }
         }
@@ -163,6 +168,27 @@ final class Merge {
             }
         }
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
+    }
+
+    /** A source enters a child anew when one of its parents gets a number. That repeats the parent which a move here had replaced, and is no news. */
+    private static Cell withRepeatedParents(Mark move, Image.Piece part, List<Image.Witness> witnesses) {
+        Cell cell = move.cell();
+        if (cell.namesItsParent()
+                && cell.verb() == Cell.Verb.CORRECTION
+                && !part.life().isLive()
+                && part.life().statements.getFirst().claim().cell(move.column()) instanceof Cell replaced) {
+            for (Image.Witness now : witnesses) {
+                if (now.claim().is(Claim.MOVED)
+                        && now.claim().birth().equals(move.birth())
+                        && now.claim().cell(move.column()) instanceof Cell stated
+                        && stated.isInsert()
+                        && stated.namesItsParent()
+                        && stated.parent().equals(replaced.parent())) {
+                    cell = cell.seeing(stated.age());
+                }
+            }
+        }
+        return cell;
     }
 
     /** A child that names its parent says nothing of what that is called. */

@@ -199,9 +199,7 @@ final class Referents {
             return null;
         }
         List<Image.Piece> merged = lives.stream()
-                .filter(piece -> births.size() > 1
-                        && !piece.life().isLive()
-                        && piece.life().births.hasAll(births))
+                .filter(piece -> births.size() > 1 && piece.life().births.hasAll(births))
                 .toList();
         Image.Piece last = latest(merged.isEmpty() ? lives.stream() : merged.stream(), births);
         if (!last.life().isLive()) {
@@ -213,9 +211,22 @@ final class Referents {
             // Another peer has entered it anew, with the children that it saw.
             return null;
         }
-        // Not the merged row: within a transaction that swaps two names, each row is bound to the other for a round.
-        Image parent = tables.ghost(parents, last);
+        Image parent = asItself(parents, last, births);
         return !last.life().isLive() && hasAnotherId(parent, reference, written) ? null : parent;
+    }
+
+    /**
+     * With its copies on slower routes, under whose code it may have been given its name. Not merged with another row: within a transaction that swaps two
+     * names, each is bound to the other for a round.
+     */
+    private Image asItself(Rel parents, Image.Piece piece, Stamps births) {
+        return parents.naming != null
+                        && piece.life().isLive()
+                        && tables.row(parents, piece.key()) instanceof Image merged
+                        && merged.witnesses().stream()
+                                .allMatch(witness -> witness.statement().isOf(births))
+                ? merged
+                : tables.ghost(parents, piece);
     }
 
     /** Whether the reference leads to a row that has taken this one's place and its UNIQUE values, as another peer's new id for it does. */

@@ -17,7 +17,7 @@ final class UndoneCopies {
         return less(
                 inputs,
                 claim -> claim.depth() > 0 || !claim.exists(),
-                (column, cell) -> isPlainUpdate(rel, column, cell)
+                (column, cell) -> (isPlainUpdate(rel, column, cell) || isBackFromAParent(rel, column, cell))
                         && cell.author().equals(undone)
                         && cell.causes().has(undone)
                         && inputs.stream().anyMatch(input -> tellsWhatWasBefore(input.claim(), column, undone)));
@@ -92,10 +92,20 @@ final class UndoneCopies {
         return left;
     }
 
-    /** A row cannot do without its name or a reference meanwhile. */
     private static boolean isPlainUpdate(Rel rel, int column, Cell cell) {
+        return isUpdateOfAValue(rel, column, cell) && OutdatedCopies.isOneEdit(cell);
+    }
+
+    /** A peer with a table of students has taken the name from an exam, and given it to all her exams. */
+    private static boolean isBackFromAParent(Rel rel, int column, Cell cell) {
+        return isUpdateOfAValue(rel, column, cell)
+                && cell.route().isCopy
+                && cell.route().recentSize() < cell.route().size();
+    }
+
+    /** A row cannot do without its name or a reference meanwhile. */
+    private static boolean isUpdateOfAValue(Rel rel, int column, Cell cell) {
         return !cell.isInsert()
-                && OutdatedCopies.isOneEdit(cell)
                 && !rel.isBindings
                 && rel.keyPlace[column] < 0
                 && !rel.isReference[column]

@@ -1,0 +1,107 @@
+package org.crosswalk.core.edit;
+
+import com.google.common.collect.Streams;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Image;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.World;
+import org.crosswalk.core.replay.Change;
+import org.crosswalk.model.value.Tau;
+
+/**
+ * Refuses to undo a new number unless that is sure to end right. An undo only stops saying the number, so the former one has to come from the row's home
+ * again, and all peers on the way keep the undone one until then. A number that is typed back needs no such answer.
+ */
+final class UndoneNumbers {
+    private record Renumbering(Change change, Image before, Image after) {}
+
+    private final Plan plan;
+    private final Map<Rel, PeerCircles> peersByTable = new HashMap<>();
+    private List<Renumbering> all = List.of();
+
+    UndoneNumbers(Plan plan) {
+        this.plan = plan;
+    }
+
+    /** Before the undo is applied. */
+    void requireSafe(List<Change> undone, Tau target, World world) {
+        Tables before = new Tables(plan, world.before(target));
+        Tables after = new Tables(plan, world.before(target.inRound(Tau.ROUNDS)));
+        all = undone.stream()
+                .filter(change -> RowNumber.isIn(change.rel))
+                .flatMap(change -> rowsOf(change, before)
+                        .limit(1)
+                        .flatMap(was -> rowsOf(change, after).limit(1).map(is -> new Renumbering(change, was, is))))
+                .filter(row -> !row.before.isGathered())
+                .filter(row -> !RowNumber.of(row.before).equals(RowNumber.of(row.after)))
+                .toList();
+        Map<RowNumber, Image> formerOwners = new HashMap<>();
+        all.forEach(row -> formerOwners.put(RowNumber.of(row.before), row.before));
+        for (Renumbering row : all) {
+            RowNumber number = RowNumber.of(row.after);
+            PeerCircles peers = peersByTable.computeIfAbsent(number.rel(), rel -> new PeerCircles(plan, rel));
+            Editor.require(
+                    !(formerOwners.get(number) instanceof Image giver)
+                            || peers.areAPair()
+                            || (giver.own() != null && row.before.own() != null && !peers.goBeyondARelay()),
+                    "cannot_undo",
+                    () -> number + " has passed from one row to another, and another peer could take the two for one;"
+                            + " enter the former values again, each in a transaction of its own");
+            int home = row.before.life().birth().origin();
+            require(
+                    row.before.own() != null || !peers.needARelayTo(home),
+                    row,
+                    "was given to a row of %s, which is no neighbour".formatted(plan.peerName(home)));
+            require(hasItsHomesNumber(row.before) || peers.areAPair(), row, "has replaced a correction");
+        }
+    }
+
+    /** Returns a check for when it is applied: a former number must show at once, also while nobody answers, and a later one must stay. */
+    Runnable watch(World world) {
+        List<List<RowNumber>> wanted = all.stream()
+                .map(row -> numbersOf(row, world)
+                        .map(now -> now.equals(RowNumber.of(row.after)) ? RowNumber.of(row.before) : now)
+                        .toList())
+                .toList();
+        return () -> Streams.forEachPair(
+                all.stream(),
+                wanted.stream(),
+                (row, numbers) -> require(
+                        numbers.isEmpty() || numbersOf(row, world).allMatch(numbers::contains),
+                        row,
+                        "has replaced a value that only other peers could bring back"));
+    }
+
+    /** Once its home has given it a new id, a row only needs a host's correction. */
+    private static boolean hasItsHomesNumber(Image row) {
+        int home = row.life().birth().origin();
+        return row.isShared()
+                || Arrays.stream(RowNumber.columns(row.rel()))
+                        .mapToObj(row::winner)
+                        .allMatch(cell -> !cell.isCorrection()
+                                && cell.author().origin() == home
+                                && !cell.needs().any(edit -> edit.origin() != home));
+    }
+
+    private Stream<RowNumber> numbersOf(Renumbering row, World world) {
+        return rowsOf(row.change, new Tables(plan, world)).map(RowNumber::of);
+    }
+
+    private static void require(boolean holds, Renumbering row, String why) {
+        Editor.require(
+                holds,
+                "cannot_undo",
+                () -> "%s %s; enter the former value again".formatted(RowNumber.of(row.after), why));
+    }
+
+    private static Stream<Image> rowsOf(Change change, Tables tables) {
+        return tables.liveKeysOf(change.rel, change.row, change.body.birth())
+                .flatMap(key -> Stream.ofNullable(tables.row(change.rel, key)));
+    }
+}
