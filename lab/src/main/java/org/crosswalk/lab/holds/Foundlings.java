@@ -13,6 +13,8 @@ import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Mark;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Stamps;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.lab.sequential.Snapshot;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.model.network.Table;
@@ -244,10 +246,13 @@ record Foundlings(Reading reading) {
                                 .anyMatch(edit -> edit.origin() == later.root().origin()));
     }
 
-    /** By a duplicate, or by a transaction that keeps its children. Entries that have joined it since do not count. */
+    /** By a duplicate, or by a transaction that keeps its children. Entries that have joined it since do not count. A gathered row is not kept by taking away all that it was made from. */
     private static boolean isReplacedAtOnce(Life left, Image next) {
         Claim entry = next.life().statements().getFirst().claim();
         return left.left().equals(next.life().since())
+                && !(next.isGathered()
+                        && left.statements().stream().noneMatch(Statement::isEntry)
+                        && left.births().size() < State.MOST_MEMBERS)
                 && (entry.is(Claim.MOVED) || !entry.support().value().equals(Claim.NEWCOMER));
     }
 
