@@ -40,8 +40,38 @@ We had only reasoned that a host's exam passes on when a flat campus moves Ada's
 
 **The price:** a course whose last exam goes, and which comes again with another title, no longer lifts the hold for a host's own exam.
 
-Three forms are left. We played the first two, and they still go wrong. With the merge and the newcomer in one transaction, the row seems only to change its name.
-An exam that the host enters later, unheard, has noted no parent, since a gathered one comes back under another birth. And without a value that differs, the rule sees nothing.
+Three forms were left. We generated 432 stories: seven edits of the flat campus, in one transaction or two, heard or unheard, with 2 or 20 exams, three kinds of key, and with or without a relay. Two of the edits must hold nothing. All now pass.
+
+| form | cause | cure |
+|---|---|---|
+| The merge and the newcomer are one transaction | We had guessed that the row only changes its name. It does begin anew, but a row that its own transaction replaces counted as the same | That excuse does not hold for a gathered row that is made from other rows than before |
+| The host enters its exam later, unheard | It noted no gathered parent, since that comes back under another birth | It notes the latest of the parent's known exams. Another birth alone still holds nothing |
+| No mapped value differs | | None is possible, see below |
+
+A row knows only its first 16 exams. If those have gone, a new title on all others also begins a row. So a popular one counts as made from others only if those are new, or have left another row.
+**The price:** a relay's copy does not say how popular it is, so beyond a relay that title is held where an own exam refers to the course.
+
+**Without a value that differs, the two stories are the same edits.** In one, Ada's only exam is deleted or moved, and her next exam is entered. In the other, the next exam is Bo's. Every log, row and message is equal in both.
+Promise 2 demands of the first that the hold lifts "when the parent arrives", and rows with one key are one row. So the second must end alike. Where the inputs do differ, because her exams begin a new student as they leave, it is held with or without a value.
+
+## A student who has gone under another number
+
+With ids, the rule for a student who is entered again took for granted that the two had one number. Seeds 910589 and 920428 broke that from either side, and both have plain scenarios now.
+She is another if her number was not the newcomer's when she went, or when he came if that was sooner (`PassedKeys.hadAnotherName`).
+
+| what we met | what it needed |
+|---|---|
+| Renumbered and then deleted, she is not found under her first number | A search by her birth |
+| The late exam names its student, and under some delays that is the last word on the name. It then passed for the giver of the number | The giver is whoever brought the newcomer |
+| A host numbers her after her visit has ended. The newcomer was held, then the end, and both were lifted again: with the end held the two were one row, and no value changed | The children of a row that joins a kept one are tested, and that counts as passing on |
+| A newcomer who comes after that number inherits her id, so no child changes | The children of a newcomer with another's id are tested |
+
+The first form, 935afcc9, held needlessly in seed 23 of `contests`. A student's new number had merged her on the way with another campus's entry, so she arrived under that one's birth, and seemed to have gone.
+She has not if any part of the newcomer came as she left. The oracle needed the same, in `--with foreign_keys,key_reuse --without hot_rows` 960099.
+
+The oracle had a fault of its own in 910589. It took an own replacement that keeps its exams for a newcomer, once another campus's entry had joined the row. The whole seed now runs into the limit of work before it ends, and its shrunk case passes.
+
+If the host gives the number before the visit ends, and home never hears of it, the next student under that number is still taken for her. We played that, and it is left.
 
 ## Two starts in one round
 
@@ -94,8 +124,4 @@ So the placeholder stands for itself meanwhile, as it does when the own row gets
 
 ## Not cured
 
-- **A host gives a visitor a number after her visit has ended unheard, and home gives that to a student whom no mapped value tells from her** (`simulate --only 920428`). The host's exam shows under that one.
-- **An exam for a student who was renumbered and then deleted at her home** can arrive there under her first number, and join that number's next owner (`simulate --only 910589`). Probably the deleted own row leaves no ghost under that number to compare with.
 - **An exam that gives its course other credits** while a campus is away: [the trials](bugs/stuck-exam-changes-its-course.md) still stand.
-
-Holds for 910589 and 920428, with four scenarios, are in 935afcc9. They were left out, since they make a needless hold in `SimulationTest`, in seed 23 of `contests`, which is not traced. Leaving out a newcomer who has been moved does not help.

@@ -124,7 +124,6 @@ record Foundlings(Reading reading) {
                 || births(next).anyMatch(births::has)) {
             return Optional.empty();
         }
-        Tau came = next.life().since().txn();
         return reading.whole().transactions().stream()
                 .filter(txn -> txn.isAtMost(taken))
                 .sorted()
@@ -133,8 +132,11 @@ record Foundlings(Reading reading) {
                 .reduce((_, later) -> later)
                 .filter(last -> isEntered(last)
                         && find(last, reading.whole().now()).isEmpty()
-                        && (find(last, after(came)).isPresent()
-                                || find(last, reading.whole().before(came)).isEmpty())
+                        && next.parts().stream()
+                                .map(part -> part.life().since().txn())
+                                .allMatch(came -> find(last, after(came)).isPresent()
+                                        || find(last, reading.whole().before(came))
+                                                .isEmpty())
                         && reading
                                 .whole()
                                 .now()
@@ -213,7 +215,7 @@ record Foundlings(Reading reading) {
                         .isPresent()) {
             return true;
         }
-        return isEntered(meant) == isEntered(parent)
+        return (isEntered(meant) == isEntered(parent) || (meant.isGathered() && parent.isGathered()))
                 && !left.isHidden()
                 && !isReplacedAtOnce(left, newcomer)
                 && isReused(left, newcomer)

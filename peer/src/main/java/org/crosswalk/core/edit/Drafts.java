@@ -20,7 +20,6 @@ import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.PartedEntries;
-import org.crosswalk.core.meaning.PassedKeys;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Stamps;
@@ -119,16 +118,8 @@ final class Drafts {
         return parents;
     }
 
-    /** What a new child notes of the parents that no reference of its own can name. */
-    Stamps parentOfSiblings(Draft child) {
-        return constraints.of(child.rel).parents().stream()
-                .flatMap(reference -> findShown(reference.parent(), reference.child().of(child.values)))
-                .map(PassedKeys::toNoteIfGathered)
-                .reduce(namedBySiblings(child), Stamps::with);
-    }
-
     /** A peer without a table of students knows one only by the copies of her other exams. This is the parent that those name, if the key begins with hers. */
-    private Stamps namedBySiblings(Draft child) {
+    Stamps parentOfSiblings(Draft child) {
         Rel rel = child.rel;
         int first = rel.key[0];
         if (rel.key.length == 1 || rel.isReference[first] || !rel.canBeRekeyed()) {
