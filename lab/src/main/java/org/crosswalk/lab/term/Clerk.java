@@ -1,6 +1,7 @@
 package org.crosswalk.lab.term;
 
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Table;
@@ -20,6 +22,7 @@ import org.crosswalk.model.value.Value;
 /** Writes one transaction from what its peer shows, and says with {@code expect} whom it has read. It makes no edit that may rightly be held. */
 final class Clerk {
     private static final int ONE_MAY_BE_EXPELLED_IN = 5;
+    private static final String MAY_BE_EXPELLED = "on-probation";
 
     private final Registries registries;
     private final Roll roll;
@@ -54,23 +57,23 @@ final class Clerk {
         switch (sent.work) {
             case REGISTER -> register();
             case SHEET -> enterSheet();
-            case REGRADE -> some(seats(true), pick(1, 1, 1, 3, 6)).forEach(this::regrade);
-            case CORRECT -> some(seats(false), pick(1, 1, 1, 3, 6)).forEach(this::regrade);
-            case STRIKE -> some(seats(true), 1).forEach(this::strike);
-            case RESIT -> some(struck(), 1).forEach(this::resit);
-            case ENROL -> some(own, 1).forEach(this::enrol);
-            case LEAVE -> some(passingVisits(own), 1).forEach(this::leave);
-            case RENAME -> some(own, 1).forEach(born -> setText(born, "name", "N", Cell.Topic.NAME));
-            case RENUMBER -> some(own, 1).forEach(born -> setText(born, "no", "R", Cell.Topic.NUMBER));
+            case REGRADE -> choose(seats(true), pick(1, 1, 1, 3, 6), this::wordOf).forEach(this::regrade);
+            case CORRECT -> choose(seats(false), pick(1, 1, 1, 3, 6), this::wordOf).forEach(this::regrade);
+            case STRIKE -> choose(seats(true), 1, this::wordOf).forEach(this::strike);
+            case RESIT -> choose(struck(), 1, exam -> exam.word).forEach(this::resit);
+            case ENROL -> choose(own, 1).forEach(this::enrol);
+            case LEAVE -> choose(passingVisits(own), 1, visit -> visit.student() + "@" + visit.campus()).forEach(this::leave);
+            case RENAME -> choose(own, 1).forEach(born -> setText(born, "name", "N", Cell.Topic.NAME));
+            case RENUMBER -> choose(own, 1).forEach(born -> setText(born, "no", "R", Cell.Topic.NUMBER));
             case EXPEL ->
-                some(
-                                own.stream()
+                choose(
+ own.stream()
                                         .filter(born -> roll.student(born).mayBeExpelled)
                                         .toList(),
                                 1)
                         .forEach(this::expel);
-            case COURSE_ID -> some(withoutIds(view.courses), isCampus ? 1 : 0).forEach(this::giveId);
-            case STUDENT_ID -> some(withoutIds(view.students), isCampus ? 1 : 0).forEach(this::giveId);
+            case COURSE_ID -> choose(withoutIds(view.courses), isCampus ? 1 : 0, Map.Entry::getKey).forEach(this::giveId);
+            case STUDENT_ID -> choose(withoutIds(view.students), isCampus ? 1 : 0, Map.Entry::getKey).forEach(this::giveId);
         }
     }
 
@@ -79,12 +82,21 @@ final class Clerk {
     }
 
     private void register() {
-        long born = roll.next();
+        long born = sent.isScripted && Ints.tryParse(sent.words.getFirst()) instanceof Integer told ? told : roll.next();
         Set<String> lasting = new TreeSet<>(Set.of(campus));
         for (int visits = random.nextInt(4); visits > 0; visits--) {
             lasting.addAll(some(registries.partners(some(lasting, 1).getFirst()), 1));
         }
-        roll.students.put(born, new Roll.Student(sent, lasting, random.nextInt(ONE_MAY_BE_EXPELLED_IN) == 0));
+        boolean mayBeExpelled = random.nextInt(ONE_MAY_BE_EXPELLED_IN) == 0;
+        if (sent.isScripted) {
+            lasting = new TreeSet<>(registries.reach(campus, Set.copyOf(sent.words)));
+            mayBeExpelled = sent.words.contains(MAY_BE_EXPELLED);
+        } else {
+            sent.words.add(String.valueOf(born));
+            sent.words.addAll(Sets.difference(lasting, Set.of(campus)));
+            sent.words.addAll(mayBeExpelled ? List.of(MAY_BE_EXPELLED) : List.of());
+        }
+        roll.students.put(born, new Roll.Student(sent, lasting, mayBeExpelled));
         Value reference = insert(
                 "student",
                 Map.of(
@@ -97,19 +109,22 @@ final class Clerk {
 
     /** Of the courses that this campus has entered itself, which therefore stay. */
     private void enterSheet() {
-        String code = some(Term.coursesOf(campus), 1).getFirst();
+        choose(Term.coursesOf(campus), 1).forEach(this::enterSheet);
+    }
+
+    private void enterSheet(String code) {
         List<Long> sitters = view.students.keySet().stream()
                 .filter(born -> isOwn(roll.student(born).made)
                         || (roll.student(born).lasting.contains(campus) && !roll.student(born).mayBeExpelled))
                 .filter(born ->
                         roll.exams.values().stream().noneMatch(exam -> exam.student == born && exam.code.equals(code)))
                 .toList();
-        some(sitters, view.courses.containsKey(code) ? pick(1, 1, 2, 4, 12) : 0).forEach(born -> enterExam(born, code));
+        choose(sitters, view.courses.containsKey(code) ? pick(1, 1, 2, 4, 12) : 0).forEach(born -> enterExam(born, code));
     }
 
     private void enterExam(long born, String code) {
         long seat = roll.next();
-        roll.exams.put(seat, new Roll.Exam(sent, born, code));
+        roll.exams.put(seat, new Roll.Exam(sent, born, code, roll.exams.values().stream().filter(exam -> exam.student == born && exam.code.equals(code)).count()));
         expect(view.student(born), "born");
         insert(
                 "exam",
@@ -156,7 +171,7 @@ final class Clerk {
 
     private void enrol(long born) {
         Roll.Student student = roll.student(born);
-        for (String host : some(Sets.difference(registries.campuses().keySet(), student.enrolled), 1)) {
+        for (String host : choose(Sets.difference(registries.campuses().keySet(), student.enrolled), 1)) {
             student.everEnrolled.add(host);
             insert("enrolment", Map.of("student", view.student(born).reference(), "campus", new Value.Text(host)));
             sent.students.add(born);
@@ -233,6 +248,26 @@ final class Clerk {
     private void expect(View.Row row, String column) {
         sent.edits.add(
                 new Edit.Expect(row.table(), row.key(), Map.of(row.table().position(column), row.get(column))));
+    }
+
+    private String wordOf(long seat) {
+        return roll.exam(seat).word;
+    }
+
+    private <T> List<T> choose(Collection<T> choices, int most) {
+        return choose(choices, most, choice -> choice);
+    }
+
+    /** Those that its script names, or else some, whose words it notes. */
+    private <T> List<T> choose(Collection<T> choices, int most, Function<T, Object> word) {
+        if (sent.isScripted) {
+            return sent.words.stream()
+                    .flatMap(told -> choices.stream().filter(choice -> most > 0 && told.equals(word.apply(choice).toString())))
+                    .toList();
+        }
+        List<T> chosen = some(choices, most);
+        chosen.forEach(choice -> sent.words.add(word.apply(choice).toString()));
+        return chosen;
     }
 
     private <T> List<T> some(Collection<T> choices, int most) {

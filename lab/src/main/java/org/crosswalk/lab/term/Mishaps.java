@@ -29,6 +29,8 @@ final class Mishaps {
     /** For the reader of a failure. */
     final List<String> log = new ArrayList<>();
 
+    final List<Script.Line> lines = new ArrayList<>();
+
     private final Cluster cluster;
     private final List<Fault> faults;
     private final SplittableRandom random;
@@ -65,26 +67,37 @@ final class Mishaps {
             if ((fault == Fault.WIPE && wiped != null) || !victims.add(victim)) {
                 plan();
             } else {
-                inflict(fault, victim);
+                String other = pick(victim.neighbours().stream().sorted().toList());
+                inflict(fault, victim, other, fault == Fault.WIPE ? 0 : pick(LENGTHS_MS));
             }
         });
     }
 
-    private void inflict(Fault fault, Host victim) {
-        String other = pick(victim.neighbours().stream().sorted().toList());
+    /** It is left out if its peer has another fault. */
+    void inflict(Script.Line line) {
+        Host victim = cluster.host(line.peer());
+        Fault fault = Fault.valueOf(line.deed());
+        if ((fault != Fault.WIPE || wiped == null) && victims.add(victim)) {
+            inflict(fault, victim, line.words().getLast(), Integer.parseInt(line.words().getFirst()));
+        }
+    }
+
+    private void inflict(Fault fault, Host victim, String other, int lengthMs) {
         String what = fault + " " + victim.name() + (fault == Fault.CUT ? " from " + other : "");
         long fromMs = cluster.nowMs();
+        List<String> words = fault == Fault.CUT ? List.of(String.valueOf(lengthMs), other) : List.of(String.valueOf(lengthMs));
+        lines.add(new Script.Line(fromMs, victim.name(), fault.name(), words));
         Runnable mended = () -> {
             log.add("%d ms %s, until %d ms".formatted(fromMs, what, cluster.nowMs()));
             victims.remove(victim);
             plan();
         };
         switch (fault) {
-            case KILL -> forAWhile(victim::kill, victim::start, mended);
-            case POWER_CUT -> forAWhile(victim::cutPower, victim::start, mended);
-            case PAUSE -> forAWhile(victim::pause, victim::resume, mended);
-            case OFFLINE -> forAWhile(() -> victim.setOffline(true), () -> victim.setOffline(false), mended);
-            case CUT -> forAWhile(() -> setCut(victim, other, true), () -> setCut(victim, other, false), mended);
+            case KILL -> forAWhile(lengthMs, victim::kill, victim::start, mended);
+            case POWER_CUT -> forAWhile(lengthMs, victim::cutPower, victim::start, mended);
+            case PAUSE -> forAWhile(lengthMs, victim::pause, victim::resume, mended);
+            case OFFLINE -> forAWhile(lengthMs, () -> victim.setOffline(true), () -> victim.setOffline(false), mended);
+            case CUT -> forAWhile(lengthMs, () -> setCut(victim, other, true), () -> setCut(victim, other, false), mended);
             case WIPE -> wipe(victim, mended);
         }
     }
@@ -94,9 +107,9 @@ final class Mishaps {
         cluster.setCut(other, victim.name(), isCut);
     }
 
-    private void forAWhile(Runnable harm, Runnable mend, Runnable mended) {
+    private void forAWhile(int lengthMs, Runnable harm, Runnable mend, Runnable mended) {
         harm.run();
-        cluster.after(pick(LENGTHS_MS), () -> {
+        cluster.after(lengthMs, () -> {
             mend.run();
             // The offline switch must be on disk before the next fault, or a crash would bring back its old position.
             cluster.after(POLL_MS, mended);

@@ -41,9 +41,13 @@ final class Roll {
         final long student;
         final String code;
         boolean isGone;
+        /** In a script: its student, its course, and how many exams she has had in that before. */
+        final String word;
+
         boolean isResat;
 
-        Exam(Sent made, long student, String code) {
+        Exam(Sent made, long student, String code, long earlier) {
+            word = student + "/" + code + (earlier == 0 ? "" : "/" + earlier);
             this.made = made;
             this.student = student;
             this.code = code;
@@ -60,6 +64,11 @@ final class Roll {
 
     final List<Sent> sent = new ArrayList<>();
     private long serial = 100;
+
+    /** Leaves the numbers below this one to a script's students. */
+    void skipTo(long first) {
+        serial = first;
+    }
 
     long next() {
         return serial++;

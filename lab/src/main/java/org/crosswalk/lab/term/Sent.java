@@ -18,6 +18,10 @@ final class Sent {
     final List<Edit> edits = new ArrayList<>();
     final Map<Cell, Long> writes = new LinkedHashMap<>();
     final Set<Long> students = new TreeSet<>();
+    /** What its clerk has chosen, or is to choose. See {@link Script}. */
+    final List<String> words = new ArrayList<>();
+
+    boolean isScripted;
     /** What it is about besides its writes, for the reader of a failure. */
     String about = "";
     /** Tells the model, once it is committed. */

@@ -24,6 +24,7 @@ import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Step;
+import org.jspecify.annotations.Nullable;
 
 /** One seed's term. Each peer has a clerk, who sends a transaction again, under its id, until it has an answer. */
 final class Term implements Observer {
@@ -45,6 +46,8 @@ final class Term implements Observer {
     private static final int READ_EVERY_MS = 1_000;
     private static final int PATIENCE_MS = 600_000;
     private static final int COURSES_OF_A_CAMPUS = 4;
+    private static final int SECONDS_AFTER_A_SCRIPT = 3;
+    private static final int FIRST_VALUE_OF_A_SCRIPT = 10_000;
     /** A row that the clerk has read may have changed before its transaction is taken. */
     private static final Set<String> RIGHTFUL_REFUSALS = Set.of("stale", "missing_row");
 
@@ -61,10 +64,13 @@ final class Term implements Observer {
     private final Mishaps mishaps;
     private final long endMs;
 
-    private Term(Settings settings, long seed) throws IOException {
+    private final @Nullable Script script;
+
+    private Term(Settings settings, long seed, @Nullable Script script) throws IOException {
         this.settings = settings;
+        this.script = script;
         random = new SplittableRandom(seed);
-        registries = Registries.draw(settings.shapes, settings.kinds, random);
+        registries = script != null ? script.registries() : Registries.draw(settings.shapes, settings.kinds, random);
         registries.peers().forEach(peer -> witnesses.put(peer, new Witness(peer, registries, roll)));
         deck = settings.work.stream()
                 .flatMap(work -> Collections.nCopies(work.weight, work).stream())
@@ -75,8 +81,19 @@ final class Term implements Observer {
     }
 
     static Term play(Settings settings, long seed) {
+        return play(settings, seed, null);
+    }
+
+    /** The seed gives only the delays. */
+    static Term play(Script script, long seed) {
+        long lastMs = script.lines().stream().mapToLong(Script.Line::atMs).max().orElse(0);
+        int seconds = (int) (lastMs / 1_000) + SECONDS_AFTER_A_SCRIPT;
+        return play(new Settings(List.of(), List.of(), List.of(), List.of(), seconds, 0, 0), seed, script);
+    }
+
+    private static Term play(Settings settings, long seed, @Nullable Script script) {
         try {
-            Term term = new Term(settings, seed);
+            Term term = new Term(settings, seed, script);
             term.run();
             return term;
         } catch (IOException e) {
@@ -122,6 +139,36 @@ final class Term implements Observer {
             watch(host);
         }
         IntStream.range(0, FAULTS_AT_ONCE).forEach(_ -> mishaps.plan());
+        if (script != null) {
+            roll.skipTo(FIRST_VALUE_OF_A_SCRIPT);
+            script.lines().forEach(line -> cluster.after(Math.max(0, line.atMs() - cluster.nowMs()), () -> act(line)));
+        }
+    }
+
+    private void act(Script.Line line) {
+        Host host = cluster.host(line.peer());
+        if (line.isFault()) {
+            mishaps.inflict(line);
+        } else if (asked.contains(host)) {
+            cluster.after(1, () -> act(line));
+        } else if (serves(host)) {
+            Sent sent = new Sent(host.name(), Work.valueOf(line.deed()), cluster.nowMs());
+            sent.words.addAll(line.words());
+            sent.isScripted = true;
+            clerk(host, sent).write();
+            submit(host, sent);
+        }
+    }
+
+    Script script() {
+        return new Script(
+                registries,
+                Stream.concat(
+                                mishaps.lines.stream(),
+                                roll.sent.stream()
+                                        .map(sent -> new Script.Line(sent.atMs, sent.peer, sent.work.name(), sent.words)))
+                        .sorted(Comparator.comparingLong(Script.Line::atMs))
+                        .toList());
     }
 
     private Clerk clerk(Host host, Sent sent) {
@@ -133,6 +180,9 @@ final class Term implements Observer {
     }
 
     private void work(Host host) {
+        if (script != null) {
+            return;
+        }
         cluster.after(1 + random.nextInt(2_000 * witnesses.size() / settings.rate), () -> {
             if (cluster.nowMs() >= endMs) {
                 return;
@@ -141,14 +191,18 @@ final class Term implements Observer {
             if (serves(host) && (sent.work != Work.REGISTER || roll.students.size() < settings.students)) {
                 clerk(host, sent).write();
             }
-            if (sent.edits.isEmpty()) {
-                work(host);
-            } else {
-                roll.sent.add(sent);
-                asked.add(host);
-                send(host, "request-" + roll.sent.size(), sent);
-            }
+            submit(host, sent);
         });
+    }
+
+    private void submit(Host host, Sent sent) {
+        if (sent.edits.isEmpty()) {
+            work(host);
+        } else {
+            roll.sent.add(sent);
+            asked.add(host);
+            send(host, "request-" + roll.sent.size(), sent);
+        }
     }
 
     private void send(Host host, String id, Sent sent) {

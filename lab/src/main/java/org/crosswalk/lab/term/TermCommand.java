@@ -2,6 +2,10 @@ package org.crosswalk.lab.term;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -57,8 +61,14 @@ public final class TermCommand implements Callable<Integer> {
     @Option(names = "--student", paramLabel = "BORN", description = "Tell this student's story, or with 0 everybody's.")
     private @Nullable Long told;
 
+    @Option(names = "--replay", paramLabel = "FILE", description = "Play this script. The seeds give only the delays.")
+    private @Nullable Path replayed;
+
+    @Option(names = "--shrink", paramLabel = "SECONDS", description = "Shrink each failure for so long, and tell it as a script.")
+    private int shrinkSeconds;
+
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         List<Work> work =
                 Stream.of(Work.values()).filter(each -> !without.contains(each)).toList();
         checkArgument(seconds > 0 && rate > 0 && rate <= 1000, "--seconds must be positive, and --rate from 1 to 1000");
@@ -66,9 +76,10 @@ public final class TermCommand implements Callable<Integer> {
                 shapes.stream().allMatch(shape -> shape.matches("[a-z]{2}( [a-z]{2})*")), "--roads are like 'ab bc'");
         checkArgument(!work.isEmpty(), "--without leaves no work");
         Term.Settings settings = new Term.Settings(shapes, kinds, work, faults, seconds, rate, students);
+        Script script = replayed == null ? null : Script.parse(Files.readAllLines(replayed));
         List<Verdict> verdicts = LongStream.range(firstSeed, firstSeed + seeds)
                 .parallel()
-                .mapToObj(seed -> verdict(seed, Term.play(settings, seed)))
+                .mapToObj(seed -> verdict(seed, script == null ? Term.play(settings, seed) : Term.play(script, seed)))
                 .toList();
         List<Verdict> failed =
                 verdicts.stream().filter(verdict -> !verdict.kinds.isEmpty()).toList();
@@ -101,9 +112,18 @@ public final class TermCommand implements Callable<Integer> {
                 Stream.of(
                                 Stream.of("Seed " + seed + ", " + term.registries),
                                 firsts.values().stream().map(breach -> breach.kind() + ": " + breach.detail()),
+                                shrinkSeconds > 0 && !firsts.isEmpty() ? shrunk(seed, term, firsts.lastEntry().getValue()) :
                                 term.story(told == null ? student : told).stream()
                                         .map(line -> "  " + line))
                         .flatMap(lines -> lines)
                         .collect(Collectors.joining("\n  ")));
+    }
+
+    private Stream<String> shrunk(long seed, Term term, Breach breach) {
+        Shrinker shrinker = new Shrinker(term.script(), seed, breach.kind(), Duration.ofSeconds(shrinkSeconds));
+        Script script = shrinker.shrink(breach.student());
+        return Stream.concat(
+                Stream.of("# %s, with --seed %d".formatted(breach.kind(), shrinker.seed())),
+                script.toString().lines());
     }
 }
