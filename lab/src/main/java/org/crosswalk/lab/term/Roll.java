@@ -65,9 +65,9 @@ final class Roll {
     final List<Sent> sent = new ArrayList<>();
     private long serial = 100;
 
-    /** Leaves the numbers below this one to a script's students. */
+    /** A script's line gets the same values whichever lines before it are dropped, since hashes of values break ties. */
     void skipTo(long first) {
-        serial = first;
+        serial = Math.max(serial, first);
     }
 
     long next() {

@@ -1,6 +1,8 @@
 package org.crosswalk.lab.term;
 
 import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import org.crosswalk.lab.sim.Timing;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Step;
+import org.crosswalk.model.network.Network;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's term. Each peer has a clerk, who sends a transaction again, under its id, until it has an answer. */
@@ -48,8 +51,12 @@ final class Term implements Observer {
     private static final int COURSES_OF_A_CAMPUS = 4;
     private static final int SECONDS_AFTER_A_SCRIPT = 3;
     private static final int FIRST_VALUE_OF_A_SCRIPT = 10_000;
+    private static final int VALUES_IN_A_MS = 10;
     /** A row that the clerk has read may have changed before its transaction is taken. */
     private static final Set<String> RIGHTFUL_REFUSALS = Set.of("stale", "missing_row");
+
+    /** To compile one takes longer than a short script does. */
+    private static final Cache<Registries, Network> NETWORKS = CacheBuilder.newBuilder().maximumSize(16).build();
 
     final Registries registries;
     final List<Breach> breaches = new ArrayList<>();
@@ -75,9 +82,15 @@ final class Term implements Observer {
         deck = settings.work.stream()
                 .flatMap(work -> Collections.nCopies(work.weight, work).stream())
                 .toList();
-        cluster = new Cluster(Scenario.networkOf(registries.setting()), seed, Timing.USUAL, this);
+        cluster = new Cluster(networkOf(registries), seed, Timing.USUAL, this);
         endMs = cluster.nowMs() + settings.seconds * 1_000L;
         mishaps = new Mishaps(cluster, settings.faults, random.split(), asked::contains, endMs);
+    }
+
+    private static Network networkOf(Registries registries) throws IOException {
+        Network network = NETWORKS.getIfPresent(registries) instanceof Network known ? known : Scenario.networkOf(registries.setting());
+        NETWORKS.put(registries, network);
+        return network;
     }
 
     static Term play(Settings settings, long seed) {
@@ -140,7 +153,6 @@ final class Term implements Observer {
         }
         IntStream.range(0, FAULTS_AT_ONCE).forEach(_ -> mishaps.plan());
         if (script != null) {
-            roll.skipTo(FIRST_VALUE_OF_A_SCRIPT);
             script.lines().forEach(line -> cluster.after(Math.max(0, line.atMs() - cluster.nowMs()), () -> act(line)));
         }
     }
@@ -155,6 +167,7 @@ final class Term implements Observer {
             Sent sent = new Sent(host.name(), Work.valueOf(line.deed()), cluster.nowMs());
             sent.words.addAll(line.words());
             sent.isScripted = true;
+            roll.skipTo(FIRST_VALUE_OF_A_SCRIPT + line.atMs() * VALUES_IN_A_MS);
             clerk(host, sent).write();
             submit(host, sent);
         }

@@ -39,13 +39,13 @@ public record Claim(
     /** The row has had another key, and takes the edits that were made under that. */
     public static final int MOVED = 1;
     /** A patch for a row that has left. No reader sees it. */
-    static final int LATE = 2;
+    public static final int LATE = 2;
     /** It only says which UNIQUE values the placeholder in its key stands for. */
     static final int NAME = 4;
     /** Its source has left and is there only for a child, or rests on another insert than its birth. It does not end with that birth. */
     public static final int LINGERS = 8;
     /** In a change: it is of a patch, and so counts also without its start. */
-    static final int OF_PATCH = 16;
+    public static final int OF_PATCH = 16;
     /** In an own delete: the row has only moved, so nothing is to be deleted elsewhere. */
     public static final int STAYS_HERE = 32;
     /** In a support: its anchor only refers to the row, and so means whoever has that key now. */

@@ -38,6 +38,7 @@ public final class Gate implements Pages.Listener {
     private final NoticeWriter noticeWriter;
     private final StaleRows staleRows;
     private final HiddenRelatives hiddenRelatives;
+    private final ReturningRows returningRows;
     private final WaveTable waves;
     private final Precedence precedence;
     private final Completeness completeness;
@@ -63,10 +64,11 @@ public final class Gate implements Pages.Listener {
         noticeWriter = new NoticeWriter(plan, rows, guards, constants, facts, this::isUnsettled);
         staleRows = new StaleRows(plan, rows, constants);
         hiddenRelatives = new HiddenRelatives(plan, rows, visibility);
+        returningRows = new ReturningRows(plan, rows, visibility, staleRows, hiddenRelatives);
         waves = new WaveTable(plan, batch);
         precedence = new Precedence(waves, visibility, pages);
         completeness = new Completeness(
-                plan, batch, pages, constants, facts, openGuards, staleRows, new RemovalChecks(plan, rows, visibility));
+                plan, batch, pages, constants, facts, openGuards, staleRows, new RemovalChecks(plan, rows, visibility), returningRows);
         decision = new Decision(waves, precedence, completeness, pages);
         load();
     }
@@ -163,6 +165,10 @@ public final class Gate implements Pages.Listener {
 
     HiddenRelatives hiddenRelatives() {
         return hiddenRelatives;
+    }
+
+    ReturningRows returningRows() {
+        return returningRows;
     }
 
     StaleRows staleRows() {

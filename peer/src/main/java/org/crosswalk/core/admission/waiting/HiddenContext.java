@@ -40,7 +40,17 @@ record HiddenContext(Visibility visibility, Row row, Change change) {
         if (SetbackFinder.isOfSameStatement(event.source, change)) {
             return event.died != 0 && wouldCoverIt(event);
         }
-        return event.stands() && event.txn.isAtMost(change.txn) && isLeftTo(event);
+        return event.stands() && event.txn.isAtMost(change.txn) && (isLeftTo(event) || bringsItsRowToThisKey(event));
+    }
+
+    /** Whether the change is an edit without a row of its own, and readers still have the row that it is for under a former key. */
+    private boolean bringsItsRowToThisKey(Event event) {
+        Claim body = change.body;
+        boolean isPatch = change.kind == State.START ? !body.exists() : change.kind == State.CHANGE && body.is(Claim.OF_PATCH);
+        return (change.kind == State.ERASE || (isPatch && !body.is(Claim.LATE | Claim.FOLLOWS)))
+                && isSupport(event.kind, event.body)
+                && event.body.is(Claim.MOVED)
+                && event.body.birth().equals(body.birth());
     }
 
     /** A parent's children stay when one start of it is taken back, if there is another. */

@@ -72,6 +72,7 @@ final class StaleRows {
     private static final int MOST_IN_HEAP = 1_024;
     private static final int NO_TABLE = -1;
     private static final int REVIVED = -2;
+    private static final int MARKER = -3;
 
     private final Plan plan;
     private final Constants constants;
@@ -118,6 +119,11 @@ final class StaleRows {
     /** A tag is odd. */
     private static long row(int table, int tag) {
         return (long) table << 32 | Integer.toUnsignedLong(tag);
+    }
+
+    /** For an odd number: a value that is no row. */
+    static long marker(int number) {
+        return row(MARKER, number);
     }
 
     private static long rowHere(Tau birth) {
@@ -201,6 +207,11 @@ final class StaleRows {
                 && AcceptedDeletes.accepts(plan, notice.to(), wave.origin());
     }
 
+    /** The waves before this one of which the end of a support with this subject or key may be stuck. */
+    Set<Tau> endersOf(int tag, Tau before) {
+        return byRow.get(row(NO_TABLE, tag)) instanceof NavigableMap<Tau, Absence> ends ? ends.headMap(before).keySet() : Set.of();
+    }
+
     /** Has a wave judged again when there is news of a stuck one. */
     void await(Tau stuck, Tau waiter) {
         Stuck known = Objects.requireNonNullElseGet(byWave.get(stuck), () -> new Stuck(Set.of(), new TreeSet<>()));
@@ -272,8 +283,8 @@ final class StaleRows {
                 .forEach(passed::add);
     }
 
-    private Set<Long> collect(PendingWrite write, Function<Row, Stream<Long>> ofRow) {
-        Set<Long> found = new HashSet<>();
+    <T> Set<T> collect(PendingWrite write, Function<Row, Stream<T>> ofRow) {
+        Set<T> found = new HashSet<>();
         write.parts(rows.batch).stream()
                 .flatMap(part -> part.rows().stream())
                 .forEach(id -> rows.glance(() -> {
