@@ -109,7 +109,7 @@ final class Clerk {
 
     /** Of the courses that this campus has entered itself, which therefore stay. */
     private void enterSheet() {
-        choose(Term.coursesOf(campus), 1).forEach(this::enterSheet);
+        choose(registries.coursesOf(campus), 1).forEach(this::enterSheet);
     }
 
     private void enterSheet(String code) {

@@ -73,11 +73,12 @@ final class Mishaps {
         });
     }
 
-    /** It is left out if its peer has another fault. */
+    /** It is left out if its peer has another fault, or lacks that link. */
     void inflict(Script.Line line) {
         Host victim = cluster.host(line.peer());
         Fault fault = Fault.valueOf(line.deed());
-        if ((fault != Fault.WIPE || wiped == null) && victims.add(victim)) {
+        boolean isPossible = fault == Fault.CUT ? victim.neighbours().contains(line.words().getLast()) : fault != Fault.WIPE || wiped == null;
+        if (isPossible && victims.add(victim)) {
             inflict(fault, victim, line.words().getLast(), Integer.parseInt(line.words().getFirst()));
         }
     }

@@ -10,21 +10,23 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Campuses, the roads between them, and their laptops. A student goes along each road to a campus at which she is enrolled, with her enrolments and
  * exams. A laptop copies its campus, and the two accept each other's deletes.
  */
-record Registries(Map<String, Keys> campuses, List<String> roads, List<String> laptops) {
+record Registries(Map<String, Keys> campuses, List<String> roads, List<String> laptops, int commonCourses) {
     /** Each campus is a letter, and each road two. */
     static final List<String> SHAPES =
             List.of("ab", "ab bc cd", "ab ac ad", "ab bc ca", "ab bc cd de ea", "ab ac bd cd de");
 
     private static final String LAPTOP = "_laptop";
     private static final int LAPTOPS = 2;
+    private static final int COURSES_OF_A_CAMPUS = 4;
 
-    static Registries draw(List<String> shapes, List<Keys> kinds, SplittableRandom random) {
+    static Registries draw(List<String> shapes, List<Keys> kinds, int commonCourses, SplittableRandom random) {
         List<String> roads = Splitter.on(' ').splitToList(shapes.get(random.nextInt(shapes.size())));
         Map<String, Keys> campuses = new TreeMap<>();
         roads.stream()
@@ -38,7 +40,19 @@ record Registries(Map<String, Keys> campuses, List<String> roads, List<String> l
                 owners.stream()
                         .limit(random.nextInt(LAPTOPS + 1))
                         .map(owner -> owner + LAPTOP)
-                        .toList());
+                        .toList(), commonCourses);
+    }
+
+    /** Neighbouring letters have half of their own courses in common, and all campuses have entered the common ones. */
+    List<String> coursesOf(String campus) {
+        int first = (campus.charAt(0) - 'a') * COURSES_OF_A_CAMPUS / 2;
+        return Stream.concat(IntStream.range(first, first + COURSES_OF_A_CAMPUS).mapToObj(number -> "C" + number),
+                        IntStream.range(0, commonCourses).mapToObj(number -> "K" + number))
+                .toList();
+    }
+
+    Registries with(Map<String, Keys> otherCampuses, List<String> otherRoads, List<String> otherLaptops) {
+        return new Registries(otherCampuses, otherRoads, otherLaptops, commonCourses);
     }
 
     List<String> peers() {

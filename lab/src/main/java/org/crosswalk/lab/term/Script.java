@@ -31,6 +31,7 @@ record Script(Registries registries, List<Line> lines) {
         List<String> roads = new ArrayList<>();
         List<String> laptops = new ArrayList<>();
         List<Line> lines = new ArrayList<>();
+        int commonCourses = 0;
         for (String line : text) {
             if (line.isBlank() || line.startsWith("#")) {
                 continue;
@@ -42,12 +43,13 @@ record Script(Registries registries, List<Line> lines) {
                     rest.forEach(word -> campuses.put(word.substring(0, 1), Keys.valueOf(word.substring(2))));
                 case "roads" -> roads.addAll(rest);
                 case "laptops" -> laptops.addAll(rest);
+                case "common-courses" -> commonCourses = Integer.parseInt(rest.getFirst());
                 default ->
                     lines.add(new Line(
                             Long.parseLong(words.getFirst()), rest.get(0), rest.get(1), rest.subList(2, rest.size())));
             }
         }
-        return new Script(new Registries(campuses, roads, laptops), lines);
+        return new Script(new Registries(campuses, roads, laptops, commonCourses), lines);
     }
 
     Script with(List<Line> others) {
@@ -62,9 +64,9 @@ record Script(Registries registries, List<Line> lines) {
                                         .map(String::valueOf)
                                         .collect(Collectors.joining(" ", "campuses ", "")),
                                 "roads " + String.join(" ", registries.roads()),
-                                "laptops " + String.join(" ", registries.laptops())),
+                                "laptops " + String.join(" ", registries.laptops()), "common-courses " + registries.commonCourses()),
                         lines.stream().map(Line::toString))
-                .filter(line -> !line.equals("laptops "))
+                .filter(line -> !line.equals("laptops ") && !line.equals("common-courses 0"))
                 .collect(Collectors.joining("\n"));
     }
 }

@@ -95,7 +95,7 @@ final class Shrinker {
     private void simplifyPeers() {
         for (String laptop : script.registries().laptops()) {
             Registries now = script.registries();
-            tryOn(new Registries(now.campuses(), now.roads(), without(now.laptops(), laptop)));
+            tryOn(now.with(now.campuses(), now.roads(), without(now.laptops(), laptop)));
         }
         for (String road : script.registries().roads()) {
             Registries now = script.registries();
@@ -103,14 +103,14 @@ final class Shrinker {
             Map<String, Keys> campuses = new TreeMap<>(now.campuses());
             campuses.keySet().removeIf(campus -> roads.stream().noneMatch(left -> left.contains(campus)));
             if (now.laptops().stream().map(Registries::campusOf).allMatch(campuses::containsKey)) {
-                tryOn(new Registries(campuses, roads, now.laptops()));
+                tryOn(now.with(campuses, roads, now.laptops()));
             }
         }
         for (String campus : script.registries().campuses().keySet()) {
             Registries now = script.registries();
             Map<String, Keys> campuses = new TreeMap<>(now.campuses());
             campuses.put(campus, Keys.CODES);
-            tryOn(new Registries(campuses, now.roads(), now.laptops()));
+            tryOn(now.with(campuses, now.roads(), now.laptops()));
         }
     }
 

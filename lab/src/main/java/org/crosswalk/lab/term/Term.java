@@ -42,13 +42,12 @@ final class Term implements Observer {
             List<Mishaps.Fault> faults,
             int seconds,
             int rate,
-            int students) {}
+            int students, int commonCourses) {}
 
     private static final int FAULTS_AT_ONCE = 2;
     private static final int RETRY_MS = 200;
     private static final int READ_EVERY_MS = 1_000;
     private static final int PATIENCE_MS = 600_000;
-    private static final int COURSES_OF_A_CAMPUS = 4;
     private static final int SECONDS_AFTER_A_SCRIPT = 3;
     private static final int FIRST_VALUE_OF_A_SCRIPT = 10_000;
     private static final int VALUES_IN_A_MS = 10;
@@ -66,6 +65,7 @@ final class Term implements Observer {
     private final Roll roll = new Roll();
     private final Map<String, Witness> witnesses = new TreeMap<>();
     private final Set<Host> asked = new HashSet<>();
+    private final List<Sent> putOff = new ArrayList<>();
     private final List<Work> deck;
     private final Cluster cluster;
     private final Mishaps mishaps;
@@ -77,7 +77,7 @@ final class Term implements Observer {
         this.settings = settings;
         this.script = script;
         random = new SplittableRandom(seed);
-        registries = script != null ? script.registries() : Registries.draw(settings.shapes, settings.kinds, random);
+        registries = script != null ? script.registries() : Registries.draw(settings.shapes, settings.kinds, settings.commonCourses, random);
         registries.peers().forEach(peer -> witnesses.put(peer, new Witness(peer, registries, roll)));
         deck = settings.work.stream()
                 .flatMap(work -> Collections.nCopies(work.weight, work).stream())
@@ -101,7 +101,7 @@ final class Term implements Observer {
     static Term play(Script script, long seed) {
         long lastMs = script.lines().stream().mapToLong(Script.Line::atMs).max().orElse(0);
         int seconds = (int) (lastMs / 1_000) + SECONDS_AFTER_A_SCRIPT;
-        return play(new Settings(List.of(), List.of(), List.of(), List.of(), seconds, 0, 0), seed, script);
+        return play(new Settings(List.of(), List.of(), List.of(), List.of(), seconds, 0, 0, 0), seed, script);
     }
 
     private static Term play(Settings settings, long seed, @Nullable Script script) {
@@ -114,14 +114,6 @@ final class Term implements Observer {
         }
     }
 
-    /** Neighbouring letters have half of their courses in common. */
-    static List<String> coursesOf(String campus) {
-        int first = (campus.charAt(0) - 'a') * COURSES_OF_A_CAMPUS / 2;
-        return IntStream.range(first, first + COURSES_OF_A_CAMPUS)
-                .mapToObj(number -> "C" + number)
-                .toList();
-    }
-
     private void run() {
         try {
             open();
@@ -130,6 +122,7 @@ final class Term implements Observer {
                 throw new AssertionError("a peer never became ready");
             }
             cluster.runUntilQuiet();
+            tryAgain();
         } catch (AssertionError e) {
             breaches.add(new Breach("failure", Throwables.getStackTraceAsString(Throwables.getRootCause(e)), 0));
             return;
@@ -142,7 +135,7 @@ final class Term implements Observer {
         cluster.startAll();
         for (String campus : registries.campuses().keySet()) {
             Sent courses = new Sent(campus, Work.REGISTER, cluster.nowMs());
-            clerk(cluster.host(campus), courses).enterCourses(coursesOf(campus));
+            clerk(cluster.host(campus), courses).enterCourses(registries.coursesOf(campus));
             if (!(cluster.commit(campus, null, courses.edits) instanceof Outcome.Committed)) {
                 throw new AssertionError(campus + " refused its courses");
             }
@@ -231,6 +224,8 @@ final class Term implements Observer {
             sent.answer = answer;
             if (!(answer instanceof Outcome.Refused refusal)) {
                 sent.then.run();
+            } else if (waitsForADelete(sent, refusal)) {
+                putOff.add(sent);
             } else if (!RIGHTFUL_REFUSALS.contains(refusal.code())) {
                 breaches.add(new Breach(
                         "refused",
@@ -242,9 +237,28 @@ final class Term implements Observer {
         });
     }
 
+    /** It is a known issue that a new number is refused until another peer's delete of one of her exams shows. */
+    private boolean waitsForADelete(Sent sent, Outcome.Refused refusal) {
+        return sent.work == Work.RENUMBER
+                && refusal.message().endsWith("Try again when that delete shows")
+                && roll.sent.stream().anyMatch(other -> other.work == Work.STRIKE && !other.peer.equals(sent.peer) && other.students.equals(sent.students));
+    }
+
+    /** At rest, each of those must be taken. */
+    private void tryAgain() {
+        for (Sent refused : List.copyOf(putOff)) {
+            putOff.remove(refused);
+            act(new Script.Line(cluster.nowMs(), refused.peer, refused.work.name(), refused.words));
+            cluster.runUntil(asked::isEmpty, PATIENCE_MS);
+            cluster.runUntilQuiet();
+        }
+        putOff.forEach(again -> breaches.add(new Breach("refused", again + " at rest", 0)));
+    }
+
     private void watch(Host host) {
         if (serves(host)) {
             witness(host.name()).read(cluster.nowMs(), view(host.read()), holds(host));
+            judgeStatus(host);
         }
         if (cluster.nowMs() < endMs) {
             cluster.after(READ_EVERY_MS, () -> watch(host));
@@ -253,7 +267,7 @@ final class Term implements Observer {
 
     @Override
     public void stepped(String peer, Step step, Tables tables) {
-        witness(peer).step(cluster.nowMs(), view(tables));
+        witness(peer).step(cluster.nowMs(), view(tables), step.transactions());
     }
 
     @Override
@@ -274,7 +288,7 @@ final class Term implements Observer {
         host.engine()
                 .status()
                 .stopped()
-                .forEach(mapping -> breaches.add(new Breach("stopped", host.name() + " names " + mapping, 0)));
+                .forEach(mapping -> breaches.add(new Breach("stopped", host.name() + " at " + cluster.nowMs() + " ms names " + mapping, 0)));
     }
 
     private static List<Hold> holds(Host host) {

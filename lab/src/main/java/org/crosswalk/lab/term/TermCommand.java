@@ -40,6 +40,9 @@ public final class TermCommand implements Callable<Integer> {
     @Option(names = "--students", paramLabel = "N", description = "The most that are registered.")
     private int students = Integer.MAX_VALUE;
 
+    @Option(names = "--common-courses", paramLabel = "N", description = "Every campus has entered so many more.")
+    private int commonCourses;
+
     @Option(
             names = "--roads",
             split = ",",
@@ -75,7 +78,7 @@ public final class TermCommand implements Callable<Integer> {
         checkArgument(
                 shapes.stream().allMatch(shape -> shape.matches("[a-z]{2}( [a-z]{2})*")), "--roads are like 'ab bc'");
         checkArgument(!work.isEmpty(), "--without leaves no work");
-        Term.Settings settings = new Term.Settings(shapes, kinds, work, faults, seconds, rate, students);
+        Term.Settings settings = new Term.Settings(shapes, kinds, work, faults, seconds, rate, students, commonCourses);
         Script script = replayed == null ? null : Script.parse(Files.readAllLines(replayed));
         List<Verdict> verdicts = LongStream.range(firstSeed, firstSeed + seeds)
                 .parallel()
@@ -123,7 +126,7 @@ public final class TermCommand implements Callable<Integer> {
         Shrinker shrinker = new Shrinker(term.script(), seed, breach.kind(), Duration.ofSeconds(shrinkSeconds));
         Script script = shrinker.shrink(breach.student());
         return Stream.concat(
-                Stream.of("# %s, with --seed %d".formatted(breach.kind(), shrinker.seed())),
+                Stream.of("# " + breach.kind(), "# seed " + shrinker.seed()),
                 script.toString().lines());
     }
 }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps all that one peer showed, and judges it once every answer is known. */
 final class Witness {
-    /** {@code held} is known for a read, and null for a step. */
-    private record Sight(long atMs, View view, @Nullable Set<String> held) {}
+    /** {@code held} is known for a read, and {@code names} for a step of the change stream. */
+    private record Sight(long atMs, View view, @Nullable Set<String> held, @Nullable List<String> names) {}
 
     private final String peer;
     private final Registries registries;
@@ -27,6 +27,7 @@ final class Witness {
     private final List<Breach> breaches = new ArrayList<>();
     private final Set<Sent> shown = new HashSet<>();
     private final Set<Cell> left = new HashSet<>();
+    private final Set<String> named = new HashSet<>();
     private String where = "";
 
     Witness(String peer, Registries registries, Roll roll) {
@@ -36,11 +37,15 @@ final class Witness {
     }
 
     void step(long atMs, View view) {
-        sights.add(new Sight(atMs, view, null));
+        sights.add(new Sight(atMs, view, null, null));
+    }
+
+    void step(long atMs, View view, List<String> names) {
+        sights.add(new Sight(atMs, view, null, names));
     }
 
     void read(long atMs, View view, List<Hold> holds) {
-        sights.add(new Sight(atMs, view, holds.stream().map(Hold::transaction).collect(Collectors.toSet())));
+        sights.add(new Sight(atMs, view, holds.stream().map(Hold::transaction).collect(Collectors.toSet()), null));
     }
 
     List<Breach> judge(View last, List<Hold> holds) {
@@ -51,6 +56,7 @@ final class Witness {
                 judgeOrder(sight.view, sight.held);
             } else {
                 judgeStep(before, sight.view);
+                judgeNames(before, sight);
                 before = sight.view.cells;
             }
         }
@@ -90,6 +96,22 @@ final class Witness {
                 breach("astray", new Cell(Cell.Topic.GRADE, seat), "is under " + exam.student() + "/" + exam.code());
             }
         });
+    }
+
+    /** A value that replaces another in a row is its transaction's effect, whichever wave has brought it. A recovery needs no names, and a student under another number may have left and come again. */
+    private void judgeNames(Map<Cell, Long> before, Sight step) {
+        if (step.names != null) {
+            named.addAll(step.names);
+        }
+        step.view.cells.forEach((cell, value) -> {
+            if (!value.equals(before.get(cell)) && authorOf(value) instanceof Sent sent && named.add(sent.id()) && step.names != null && before.containsKey(cell) && Objects.equals(before.get(numberOf(cell)), step.view.cells.get(numberOf(cell)))) {
+                breach("unnamed", cell, "is that of " + sent.id() + ", in a step that names " + step.names);
+            }
+        });
+    }
+
+    private Cell numberOf(Cell cell) {
+        return new Cell(Cell.Topic.NUMBER, roll.studentOf(cell));
     }
 
     private void judgeNews(View view, Cell cell, long value, @Nullable Long old) {

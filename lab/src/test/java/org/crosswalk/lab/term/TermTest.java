@@ -3,6 +3,8 @@ package org.crosswalk.lab.term;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +18,7 @@ import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TermTest {
@@ -23,7 +26,7 @@ class TermTest {
     private static final List<Mishaps.Fault> ALL_FAULTS = List.of(Mishaps.Fault.values());
 
     private final Registries registries =
-            new Registries(Map.of("a", Keys.CODES, "b", Keys.CODES), List.of("ab"), List.of());
+            new Registries(Map.of("a", Keys.CODES, "b", Keys.CODES), List.of("ab"), List.of(), 0);
     private final Roll roll = new Roll();
     private final Witness witness = new Witness("b", registries, roll);
 
@@ -75,12 +78,42 @@ class TermTest {
         assertThat(term.breaches).isEmpty();
     }
 
+    /** An offline laptop's enrolment brings one exam of a sheet to a relay before the sheet's own wave does. */
+    @Test
+    void aSheetIsWholeIfAnOlderEnrolmentCarriesAPartAhead() {
+        Term term = Term.play(settings(Registries.SHAPES, ALL_FAULTS, 40, 10, Integer.MAX_VALUE), 820038);
+
+        assertThat(term.breaches).isEmpty();
+    }
+
+    static List<Path> scripts() throws IOException {
+        try (Stream<Path> files = Files.list(Path.of("terms"))) {
+            return files.sorted().toList();
+        }
+    }
+
+    /** A comment may name the seed of the delays under which it first failed. */
+    @ParameterizedTest
+    @MethodSource("scripts")
+    void aKeptScriptBreaksNoPromise(Path file) throws IOException {
+        List<String> lines = Files.readAllLines(file);
+        long first = lines.stream()
+                .filter(line -> line.startsWith("# seed "))
+                .mapToLong(line -> Long.parseLong(line.substring("# seed ".length())))
+                .findFirst()
+                .orElse(0);
+
+        for (long seed = first; seed < first + 3; seed++) {
+            assertThat(Term.play(Script.parse(lines), seed).breaches).isEmpty();
+        }
+    }
+
     private static Term.Settings settings(
             List<String> shapes, List<Mishaps.Fault> faults, int seconds, int rate, int students, Work... without) {
         List<Work> work = Stream.of(Work.values())
                 .filter(each -> !List.of(without).contains(each))
                 .toList();
-        return new Term.Settings(shapes, List.of(Keys.values()), work, faults, seconds, rate, students);
+        return new Term.Settings(shapes, List.of(Keys.values()), work, faults, seconds, rate, students, 0);
     }
 
     @Test

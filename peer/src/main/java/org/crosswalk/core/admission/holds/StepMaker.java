@@ -16,6 +16,9 @@ import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Steps;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.model.value.Tau;
@@ -94,6 +97,9 @@ final class StepMaker {
             if (!visibility.isHeld(txn) && (write.cameLive() || hasChanged.test(part))) {
                 named.add(txn);
             }
+            if (!part.txn().isEdition()) {
+                part.rows().forEach(row -> trial.ifReplaced(row, item -> nameUpdatesBroughtBy(part.txn(), item, named)));
+            }
             // A transaction may come wholly in the wave of an earlier one that lets it through.
             if (!part.txn().equals(txn)
                     && !named.contains(part.txn())
@@ -102,6 +108,26 @@ final class StepMaker {
                     && trial.parts(part.txn()).stream()
                             .allMatch(each -> all.stream().anyMatch(shown -> shown.id() == each.serial()))) {
                 named.add(part.txn());
+            }
+        }
+    }
+
+    /** An enrolment brings a row with its values of that time. If it says that row again with an update that it had missed, the step shows that update. */
+    private void nameUpdatesBroughtBy(Tau txn, TrialRow item, Set<Tau> named) {
+        Value[] before = requireNonNull(item.before);
+        Value[] now = requireNonNull(item.now());
+        for (Event start : item.row().events) {
+            if (start.kind == State.START && start.txn.equals(txn) && start.stands() && start.body.exists()) {
+                for (int column = 0; column < now.length; column++) {
+                    if (start.body.cell(column) instanceof Cell cell
+                            && !cell.isInsert()
+                            && cell.author().isDated()
+                            && cell.value().equals(now[column])
+                            && !now[column].equals(before[column])
+                            && !visibility.isHeld(cell.author())) {
+                        named.add(cell.author());
+                    }
+                }
             }
         }
     }

@@ -104,6 +104,13 @@ final class Trial {
                 .anyMatch(id -> items.get(id) instanceof TrialRow item && (item.isChanged() || item.movesOthers));
     }
 
+    /** Visits an item if readers have had a row of it, and get that with other values. */
+    void ifReplaced(Key id, Consumer<TrialRow> visitor) {
+        if (items.get(id) instanceof TrialRow item && item.before != null && item.now() != null && !item.isLetGo() && item.isChanged()) {
+            visitor.accept(item);
+        }
+    }
+
     /** Until it ends, the rows that are read from now on leave the heap again whenever they have so many bytes. */
     void keepWithin(long bytes) {
         if (room == null) {

@@ -14,6 +14,7 @@ import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the hidden waves without which a write would break a foreign key, where a hold would take away what has shown. A wait does not. */
 final class HiddenRelatives {
@@ -49,7 +50,7 @@ final class HiddenRelatives {
             return;
         }
         Tables present = new Tables(plan, rows.present());
-        Value[] row = present.row(child.rel, child.key) instanceof Image image ? image.values() : null;
+        Value[] row = present.row(child.rel, child.key) instanceof Image image ? image.values() : lastValues(present, child);
         for (Constraints.Reference reference : constraints.of(child.rel).parents()) {
             Constraints.Columns key = reference.parent();
             if (reference.child().of(row) instanceof Value[] values
@@ -58,8 +59,18 @@ final class HiddenRelatives {
                 present.find(key.access(), List.of(values)).stream()
                         .flatMap(parent -> parent.parts().stream())
                         .forEach(part -> add(rows.get(key.rel(), part.key()), State.START, wave, needs));
+                if (key.access().isKey()) {
+                    add(rows.get(key.rel(), List.of(values)), State.START, wave, needs);
+                }
             }
         }
+    }
+
+    /** The child and its parent may both have left since, by a wave that is hidden too. */
+    private Value @Nullable [] lastValues(Tables present, Row child) {
+        boolean endIsHidden = child.events.stream().anyMatch(event -> event.kind == State.END && visibility.isPending(event.born));
+        List<Image.Piece> ghosts = endIsHidden ? present.ghosts(child.rel, child.key) : List.of();
+        return ghosts.isEmpty() ? null : present.ghost(child.rel, ghosts.getFirst()).values();
     }
 
     private void add(Row relative, int kind, Tau wave, Set<Tau> needs) {

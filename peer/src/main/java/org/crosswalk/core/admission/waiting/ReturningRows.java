@@ -11,7 +11,6 @@ import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
-import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Event;
@@ -23,39 +22,36 @@ import org.crosswalk.model.value.Value;
  * A parent can go with one wave and come back with another, and the two may arrive in either order. So this is worked out when a wave is judged.
  *
  * <ul>
- *   <li>One that comes back under a new number needs the ends of its former copies, or readers would have it twice.
+ *   <li>Its copy under a new number shows only with the ends of its former copies, or readers would have it twice.
  *   <li>A wave that adds to another transaction, or to its own after that has shown, needs what brings back the parents that it ends or refers to.
  *       Else it would be held, and take with it a transaction that shows.
  * </ul>
  */
 record ReturningRows(Plan plan, Rows rows, Visibility visibility, StaleRows staleRows, HiddenRelatives relatives) {
-    /** Among a write's stale rows, this only says that it brings a parent under a number that an earlier transaction has given. */
+    /** Among a write's stale rows, this only says that it brings a parent which has had another number here. */
     private static final long RENUMBERED = StaleRows.marker(1);
     /** All of a write's rows are read in one turn. */
     private static final int MOST_WEIGHT = 10_000;
 
-    /** Before a neighbour's change of a parent is stored. */
+    /** Before a neighbour's change of a parent is stored. A copy whose visit ends hears of no later number, so only its birth tells that it is the same row. */
     void note(PendingWrite write, Row parent, Change change) {
         Claim body = change.body;
-        if (change.count <= 0 || change.kind != State.START || !body.exists()) {
+        if (change.count <= 0 || change.kind != State.START || !body.exists() || body.birth().isNone()) {
             return;
-        } else if (body.is(Claim.MOVED) && !body.movers().has(change.txn)) {
+        }
+        if ((body.is(Claim.MOVED) || rows.hasMoves(parent.rel)) && copies(parent, body).anyMatch(copy -> !copy.id.equals(parent.id))) {
             write.staleRows().add(RENUMBERED);
-        } else if (body.birth().isSome() && isNotListedOtherwise(parent, body)) {
+        }
+        if (parent.rel.naming() == null && !body.is(Claim.MOVED) && starts(parent).noneMatch(start -> start.body.birth().equals(body.birth()))) {
             rows.index(parent, parent.rel.byBirth, List.of(body.identity()));
         }
-    }
-
-    /** A copy whose visit ends hears of no later number. Only its birth tells that it is the same row. */
-    private static boolean isNotListedOtherwise(Row parent, Claim support) {
-        return parent.rel.naming() == null && !support.is(Claim.MOVED) && parent.events.stream().noneMatch(event -> event.body.birth().equals(support.birth()));
     }
 
     void addNeeds(OpenWave wave) {
         boolean isLate = wave.hasShown || wave.writes.stream().flatMap(write -> write.transactions().stream()).anyMatch(txn -> !txn.equals(wave.stamp));
         for (PendingWrite write : wave.writes) {
             if (write.staleRows().contains(RENUMBERED)) {
-                wave.stuckNeeds.addAll(staleRows.collect(write, row -> formerCopies(row).flatMap(former -> endsOf(former, wave.stamp))));
+                wave.stuckNeeds.addAll(staleRows.collect(write, row -> endsOfFormerCopies(row, wave.stamp)));
             }
             if (isLate && write.weight() <= MOST_WEIGHT) {
                 wave.stuckNeeds.addAll(staleRows.collect(write, row -> Stream.concat(returnsOf(row, wave.stamp), startsOfParents(row, wave.stamp))));
@@ -63,17 +59,31 @@ record ReturningRows(Plan plan, Rows rows, Visibility visibility, StaleRows stal
         }
     }
 
-    private Stream<Row> formerCopies(Row row) {
-        return row.state().inputs().stream()
-                .map(Statement::claim)
-                .filter(claim -> row.rel.isParent && claim.exists() && claim.is(Claim.MOVED))
-                .flatMap(claim -> rows.find(row.rel.byBirth, List.of(claim.identity()), null, Integer.MAX_VALUE).stream())
-                .filter(former -> !former.id.equals(row.id));
+    private Stream<Row> copies(Row row, Claim support) {
+        return rows.find(row.rel.byBirth, List.of(support.identity()), null, Integer.MAX_VALUE).stream();
     }
 
-    /** The waves whose ends of it are hidden, and the earlier ones whose ends may be stuck. A notice calls it by one of its names, or by its key. */
-    private Stream<Tau> endsOf(Row former, Tau wave) {
-        Stream<Tau> hidden = wavesOf(former.events.stream().filter(event -> event.kind == State.END));
+    private static Stream<Event> starts(Row row) {
+        return row.events.stream().filter(event -> event.kind == State.START && event.stands() && event.body.exists());
+    }
+
+    /** The wave may bring the latest copy, or a former one after the latest has shown. */
+    private Stream<Tau> endsOfFormerCopies(Row row, Tau wave) {
+        return starts(row)
+                .filter(mine -> row.rel.isParent && wave.equals(visibility.pendingWave(mine.born)))
+                .flatMap(mine -> {
+                    List<Row> all = Stream.concat(Stream.of(row), copies(row, mine.body)).distinct().toList();
+                    return all.stream().flatMap(latest -> starts(latest)
+                            .filter(start -> start.body.is(Claim.MOVED) && start.body.birth().equals(mine.body.birth())
+                                    && (latest.equals(row) ? start.equals(mine) : start.tau.isAfter(mine.tau) && !visibility.isPending(start.born)))
+                            .flatMap(start -> (latest.equals(row) ? all.stream().filter(former -> !former.equals(row)) : Stream.of(row))
+                                    .flatMap(former -> endsOf(former, start.txn))));
+                });
+    }
+
+    /** The waves whose earlier ends of it are hidden, or may be stuck. A notice calls it by one of its names, or by its key. */
+    private Stream<Tau> endsOf(Row former, Tau before) {
+        Stream<Tau> hidden = wavesOf(former.events.stream().filter(event -> event.kind == State.END && event.txn.isBefore(before)));
         if (!(new Tables(plan, rows.present()).row(former.rel, former.key) instanceof Image live)) {
             return hidden;
         }
@@ -81,7 +91,7 @@ record ReturningRows(Plan plan, Rows rows, Visibility visibility, StaleRows stal
         return Stream.concat(
                 hidden,
                 Stream.concat(names.stream(), Stream.of(plan.tagOfAddress(former.key)))
-                        .flatMap(name -> staleRows.endersOf(plan.tag(name), wave).stream()));
+                        .flatMap(name -> staleRows.endersOf(plan.tag(name), before).stream()));
     }
 
     /** The waves that start a parent again which this one ends. */
@@ -90,8 +100,7 @@ record ReturningRows(Plan plan, Rows rows, Visibility visibility, StaleRows stal
                 .filter(end -> end.kind == State.END && end.stands() && wave.equals(visibility.pendingWave(end.born)))
                 .map(end -> end.tau)
                 .reduce(Tau.NEVER, Tau::min);
-        return wavesOf(row.events.stream()
-                .filter(start -> row.rel.isParent && start.kind == State.START && start.body.exists() && start.tau.isAfter(ended)));
+        return wavesOf(starts(row).filter(start -> row.rel.isParent && start.tau.isAfter(ended)));
     }
 
     private Stream<Tau> startsOfParents(Row child, Tau wave) {
