@@ -57,23 +57,31 @@ final class Clerk {
         switch (sent.work) {
             case REGISTER -> register();
             case SHEET -> enterSheet();
-            case REGRADE -> choose(seats(true), pick(1, 1, 1, 3, 6), this::wordOf).forEach(this::regrade);
-            case CORRECT -> choose(seats(false), pick(1, 1, 1, 3, 6), this::wordOf).forEach(this::regrade);
+            case REGRADE ->
+                choose(seats(true), pick(1, 1, 1, 3, 6), this::wordOf).forEach(this::regrade);
+            case CORRECT ->
+                choose(seats(false), pick(1, 1, 1, 3, 6), this::wordOf).forEach(this::regrade);
             case STRIKE -> choose(seats(true), 1, this::wordOf).forEach(this::strike);
             case RESIT -> choose(struck(), 1, exam -> exam.word).forEach(this::resit);
             case ENROL -> choose(own, 1).forEach(this::enrol);
-            case LEAVE -> choose(passingVisits(own), 1, visit -> visit.student() + "@" + visit.campus()).forEach(this::leave);
+            case LEAVE ->
+                choose(passingVisits(own), 1, visit -> visit.student() + "@" + visit.campus())
+                        .forEach(this::leave);
             case RENAME -> choose(own, 1).forEach(born -> setText(born, "name", "N", Cell.Topic.NAME));
             case RENUMBER -> choose(own, 1).forEach(born -> setText(born, "no", "R", Cell.Topic.NUMBER));
             case EXPEL ->
                 choose(
- own.stream()
+                                own.stream()
                                         .filter(born -> roll.student(born).mayBeExpelled)
                                         .toList(),
                                 1)
                         .forEach(this::expel);
-            case COURSE_ID -> choose(withoutIds(view.courses), isCampus ? 1 : 0, Map.Entry::getKey).forEach(this::giveId);
-            case STUDENT_ID -> choose(withoutIds(view.students), isCampus ? 1 : 0, Map.Entry::getKey).forEach(this::giveId);
+            case COURSE_ID ->
+                choose(withoutIds(view.courses), isCampus ? 1 : 0, Map.Entry::getKey)
+                        .forEach(this::giveId);
+            case STUDENT_ID ->
+                choose(withoutIds(view.students), isCampus ? 1 : 0, Map.Entry::getKey)
+                        .forEach(this::giveId);
         }
     }
 
@@ -82,7 +90,8 @@ final class Clerk {
     }
 
     private void register() {
-        long born = sent.isScripted && Ints.tryParse(sent.words.getFirst()) instanceof Integer told ? told : roll.next();
+        long born =
+                sent.isScripted && Ints.tryParse(sent.words.getFirst()) instanceof Integer told ? told : roll.next();
         Set<String> lasting = new TreeSet<>(Set.of(campus));
         for (int visits = random.nextInt(4); visits > 0; visits--) {
             lasting.addAll(some(registries.partners(some(lasting, 1).getFirst()), 1));
@@ -119,12 +128,21 @@ final class Clerk {
                 .filter(born ->
                         roll.exams.values().stream().noneMatch(exam -> exam.student == born && exam.code.equals(code)))
                 .toList();
-        choose(sitters, view.courses.containsKey(code) ? pick(1, 1, 2, 4, 12) : 0).forEach(born -> enterExam(born, code));
+        choose(sitters, view.courses.containsKey(code) ? pick(1, 1, 2, 4, 12) : 0)
+                .forEach(born -> enterExam(born, code));
     }
 
     private void enterExam(long born, String code) {
         long seat = roll.next();
-        roll.exams.put(seat, new Roll.Exam(sent, born, code, roll.exams.values().stream().filter(exam -> exam.student == born && exam.code.equals(code)).count()));
+        roll.exams.put(
+                seat,
+                new Roll.Exam(
+                        sent,
+                        born,
+                        code,
+                        roll.exams.values().stream()
+                                .filter(exam -> exam.student == born && exam.code.equals(code))
+                                .count()));
         expect(view.student(born), "born");
         insert(
                 "exam",
@@ -262,7 +280,9 @@ final class Clerk {
     private <T> List<T> choose(Collection<T> choices, int most, Function<T, Object> word) {
         if (sent.isScripted) {
             return sent.words.stream()
-                    .flatMap(told -> choices.stream().filter(choice -> most > 0 && told.equals(word.apply(choice).toString())))
+                    .flatMap(told -> choices.stream()
+                            .filter(choice ->
+                                    most > 0 && told.equals(word.apply(choice).toString())))
                     .toList();
         }
         List<T> chosen = some(choices, most);

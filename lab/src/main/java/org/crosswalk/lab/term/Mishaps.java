@@ -77,16 +77,23 @@ final class Mishaps {
     void inflict(Script.Line line) {
         Host victim = cluster.host(line.peer());
         Fault fault = Fault.valueOf(line.deed());
-        boolean isPossible = fault == Fault.CUT ? victim.neighbours().contains(line.words().getLast()) : fault != Fault.WIPE || wiped == null;
+        boolean isPossible = fault == Fault.CUT
+                ? victim.neighbours().contains(line.words().getLast())
+                : fault != Fault.WIPE || wiped == null;
         if (isPossible && victims.add(victim)) {
-            inflict(fault, victim, line.words().getLast(), Integer.parseInt(line.words().getFirst()));
+            inflict(
+                    fault,
+                    victim,
+                    line.words().getLast(),
+                    Integer.parseInt(line.words().getFirst()));
         }
     }
 
     private void inflict(Fault fault, Host victim, String other, int lengthMs) {
         String what = fault + " " + victim.name() + (fault == Fault.CUT ? " from " + other : "");
         long fromMs = cluster.nowMs();
-        List<String> words = fault == Fault.CUT ? List.of(String.valueOf(lengthMs), other) : List.of(String.valueOf(lengthMs));
+        List<String> words =
+                fault == Fault.CUT ? List.of(String.valueOf(lengthMs), other) : List.of(String.valueOf(lengthMs));
         lines.add(new Script.Line(fromMs, victim.name(), fault.name(), words));
         Runnable mended = () -> {
             log.add("%d ms %s, until %d ms".formatted(fromMs, what, cluster.nowMs()));
@@ -98,7 +105,8 @@ final class Mishaps {
             case POWER_CUT -> forAWhile(lengthMs, victim::cutPower, victim::start, mended);
             case PAUSE -> forAWhile(lengthMs, victim::pause, victim::resume, mended);
             case OFFLINE -> forAWhile(lengthMs, () -> victim.setOffline(true), () -> victim.setOffline(false), mended);
-            case CUT -> forAWhile(lengthMs, () -> setCut(victim, other, true), () -> setCut(victim, other, false), mended);
+            case CUT ->
+                forAWhile(lengthMs, () -> setCut(victim, other, true), () -> setCut(victim, other, false), mended);
             case WIPE -> wipe(victim, mended);
         }
     }

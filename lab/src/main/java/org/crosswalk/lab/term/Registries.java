@@ -40,13 +40,15 @@ record Registries(Map<String, Keys> campuses, List<String> roads, List<String> l
                 owners.stream()
                         .limit(random.nextInt(LAPTOPS + 1))
                         .map(owner -> owner + LAPTOP)
-                        .toList(), commonCourses);
+                        .toList(),
+                commonCourses);
     }
 
     /** Neighbouring letters have half of their own courses in common, and all campuses have entered the common ones. */
     List<String> coursesOf(String campus) {
         int first = (campus.charAt(0) - 'a') * COURSES_OF_A_CAMPUS / 2;
-        return Stream.concat(IntStream.range(first, first + COURSES_OF_A_CAMPUS).mapToObj(number -> "C" + number),
+        return Stream.concat(
+                        IntStream.range(first, first + COURSES_OF_A_CAMPUS).mapToObj(number -> "C" + number),
                         IntStream.range(0, commonCourses).mapToObj(number -> "K" + number))
                 .toList();
     }

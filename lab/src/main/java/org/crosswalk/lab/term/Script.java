@@ -13,7 +13,8 @@ record Script(Registries registries, List<Line> lines) {
     /** {@code deed} is a {@link Work} with what its clerk has chosen, or a fault with its length and the other end of a cut. */
     record Line(long atMs, String peer, String deed, List<String> words) {
         boolean isFault() {
-            return Stream.of(Mishaps.Fault.values()).anyMatch(fault -> fault.name().equals(deed));
+            return Stream.of(Mishaps.Fault.values())
+                    .anyMatch(fault -> fault.name().equals(deed));
         }
 
         Line with(List<String> others) {
@@ -22,7 +23,9 @@ record Script(Registries registries, List<Line> lines) {
 
         @Override
         public String toString() {
-            return "%d %s %s %s".formatted(atMs, peer, deed, String.join(" ", words)).strip();
+            return "%d %s %s %s"
+                    .formatted(atMs, peer, deed, String.join(" ", words))
+                    .strip();
         }
     }
 
@@ -64,7 +67,8 @@ record Script(Registries registries, List<Line> lines) {
                                         .map(String::valueOf)
                                         .collect(Collectors.joining(" ", "campuses ", "")),
                                 "roads " + String.join(" ", registries.roads()),
-                                "laptops " + String.join(" ", registries.laptops()), "common-courses " + registries.commonCourses()),
+                                "laptops " + String.join(" ", registries.laptops()),
+                                "common-courses " + registries.commonCourses()),
                         lines.stream().map(Line::toString))
                 .filter(line -> !line.equals("laptops ") && !line.equals("common-courses 0"))
                 .collect(Collectors.joining("\n"));

@@ -136,7 +136,9 @@ final class Shrinker {
         if (other.equals(script) || System.nanoTime() - endNanos > 0) {
             return false;
         }
-        for (long delays : Stream.of(seed, seed + 1).limit(other.lines().size() < 20 ? 2 : 1).toList()) {
+        for (long delays : Stream.of(seed, seed + 1)
+                .limit(other.lines().size() < 20 ? 2 : 1)
+                .toList()) {
             if (Term.play(other, delays).breaches.stream()
                     .anyMatch(breach -> breach.kind().equals(kind))) {
                 script = other;

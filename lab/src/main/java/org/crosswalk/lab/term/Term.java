@@ -42,7 +42,8 @@ final class Term implements Observer {
             List<Mishaps.Fault> faults,
             int seconds,
             int rate,
-            int students, int commonCourses) {}
+            int students,
+            int commonCourses) {}
 
     private static final int FAULTS_AT_ONCE = 2;
     private static final int RETRY_MS = 200;
@@ -55,7 +56,8 @@ final class Term implements Observer {
     private static final Set<String> RIGHTFUL_REFUSALS = Set.of("stale", "missing_row");
 
     /** To compile one takes longer than a short script does. */
-    private static final Cache<Registries, Network> NETWORKS = CacheBuilder.newBuilder().maximumSize(16).build();
+    private static final Cache<Registries, Network> NETWORKS =
+            CacheBuilder.newBuilder().maximumSize(16).build();
 
     final Registries registries;
     final List<Breach> breaches = new ArrayList<>();
@@ -77,7 +79,9 @@ final class Term implements Observer {
         this.settings = settings;
         this.script = script;
         random = new SplittableRandom(seed);
-        registries = script != null ? script.registries() : Registries.draw(settings.shapes, settings.kinds, settings.commonCourses, random);
+        registries = script != null
+                ? script.registries()
+                : Registries.draw(settings.shapes, settings.kinds, settings.commonCourses, random);
         registries.peers().forEach(peer -> witnesses.put(peer, new Witness(peer, registries, roll)));
         deck = settings.work.stream()
                 .flatMap(work -> Collections.nCopies(work.weight, work).stream())
@@ -88,7 +92,9 @@ final class Term implements Observer {
     }
 
     private static Network networkOf(Registries registries) throws IOException {
-        Network network = NETWORKS.getIfPresent(registries) instanceof Network known ? known : Scenario.networkOf(registries.setting());
+        Network network = NETWORKS.getIfPresent(registries) instanceof Network known
+                ? known
+                : Scenario.networkOf(registries.setting());
         NETWORKS.put(registries, network);
         return network;
     }
@@ -172,7 +178,8 @@ final class Term implements Observer {
                 Stream.concat(
                                 mishaps.lines.stream(),
                                 roll.sent.stream()
-                                        .map(sent -> new Script.Line(sent.atMs, sent.peer, sent.work.name(), sent.words)))
+                                        .map(sent ->
+                                                new Script.Line(sent.atMs, sent.peer, sent.work.name(), sent.words)))
                         .sorted(Comparator.comparingLong(Script.Line::atMs))
                         .toList());
     }
@@ -241,7 +248,10 @@ final class Term implements Observer {
     private boolean waitsForADelete(Sent sent, Outcome.Refused refusal) {
         return sent.work == Work.RENUMBER
                 && refusal.message().endsWith("Try again when that delete shows")
-                && roll.sent.stream().anyMatch(other -> other.work == Work.STRIKE && !other.peer.equals(sent.peer) && other.students.equals(sent.students));
+                && roll.sent.stream()
+                        .anyMatch(other -> other.work == Work.STRIKE
+                                && !other.peer.equals(sent.peer)
+                                && other.students.equals(sent.students));
     }
 
     /** At rest, each of those must be taken. */
@@ -288,7 +298,8 @@ final class Term implements Observer {
         host.engine()
                 .status()
                 .stopped()
-                .forEach(mapping -> breaches.add(new Breach("stopped", host.name() + " at " + cluster.nowMs() + " ms names " + mapping, 0)));
+                .forEach(mapping -> breaches.add(
+                        new Breach("stopped", host.name() + " at " + cluster.nowMs() + " ms names " + mapping, 0)));
     }
 
     private static List<Hold> holds(Host host) {

@@ -67,7 +67,10 @@ public final class TermCommand implements Callable<Integer> {
     @Option(names = "--replay", paramLabel = "FILE", description = "Play this script. The seeds give only the delays.")
     private @Nullable Path replayed;
 
-    @Option(names = "--shrink", paramLabel = "SECONDS", description = "Shrink each failure for so long, and tell it as a script.")
+    @Option(
+            names = "--shrink",
+            paramLabel = "SECONDS",
+            description = "Shrink each failure for so long, and tell it as a script.")
     private int shrinkSeconds;
 
     @Override
@@ -115,9 +118,10 @@ public final class TermCommand implements Callable<Integer> {
                 Stream.of(
                                 Stream.of("Seed " + seed + ", " + term.registries),
                                 firsts.values().stream().map(breach -> breach.kind() + ": " + breach.detail()),
-                                shrinkSeconds > 0 && !firsts.isEmpty() ? shrunk(seed, term, firsts.lastEntry().getValue()) :
-                                term.story(told == null ? student : told).stream()
-                                        .map(line -> "  " + line))
+                                shrinkSeconds > 0 && !firsts.isEmpty()
+                                        ? shrunk(seed, term, firsts.lastEntry().getValue())
+                                        : term.story(told == null ? student : told).stream()
+                                                .map(line -> "  " + line))
                         .flatMap(lines -> lines)
                         .collect(Collectors.joining("\n  ")));
     }

@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 /** Keeps all that one peer showed, and judges it once every answer is known. */
 final class Witness {
     /** {@code held} is known for a read, and {@code names} for a step of the change stream. */
-    private record Sight(long atMs, View view, @Nullable Set<String> held, @Nullable List<String> names) {}
+    private record Sight(
+            long atMs,
+            View view,
+            @Nullable Set<String> held,
+            @Nullable List<String> names) {}
 
     private final String peer;
     private final Registries registries;
@@ -104,7 +108,12 @@ final class Witness {
             named.addAll(step.names);
         }
         step.view.cells.forEach((cell, value) -> {
-            if (!value.equals(before.get(cell)) && authorOf(value) instanceof Sent sent && named.add(sent.id()) && step.names != null && before.containsKey(cell) && Objects.equals(before.get(numberOf(cell)), step.view.cells.get(numberOf(cell)))) {
+            if (!value.equals(before.get(cell))
+                    && authorOf(value) instanceof Sent sent
+                    && named.add(sent.id())
+                    && step.names != null
+                    && before.containsKey(cell)
+                    && Objects.equals(before.get(numberOf(cell)), step.view.cells.get(numberOf(cell)))) {
                 breach("unnamed", cell, "is that of " + sent.id() + ", in a step that names " + step.names);
             }
         });

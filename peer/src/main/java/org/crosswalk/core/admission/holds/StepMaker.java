@@ -98,7 +98,8 @@ final class StepMaker {
                 named.add(txn);
             }
             if (!part.txn().isEdition()) {
-                part.rows().forEach(row -> trial.ifReplaced(row, item -> nameUpdatesBroughtBy(part.txn(), item, named)));
+                part.rows()
+                        .forEach(row -> trial.ifReplaced(row, item -> nameUpdatesBroughtBy(part.txn(), item, named)));
             }
             // A transaction may come wholly in the wave of an earlier one that lets it through.
             if (!part.txn().equals(txn)

@@ -106,7 +106,11 @@ final class Trial {
 
     /** Visits an item if readers have had a row of it, and get that with other values. */
     void ifReplaced(Key id, Consumer<TrialRow> visitor) {
-        if (items.get(id) instanceof TrialRow item && item.before != null && item.now() != null && !item.isLetGo() && item.isChanged()) {
+        if (items.get(id) instanceof TrialRow item
+                && item.before != null
+                && item.now() != null
+                && !item.isLetGo()
+                && item.isChanged()) {
             visitor.accept(item);
         }
     }

@@ -68,7 +68,15 @@ public final class Gate implements Pages.Listener {
         waves = new WaveTable(plan, batch);
         precedence = new Precedence(waves, visibility, pages);
         completeness = new Completeness(
-                plan, batch, pages, constants, facts, openGuards, staleRows, new RemovalChecks(plan, rows, visibility), returningRows);
+                plan,
+                batch,
+                pages,
+                constants,
+                facts,
+                openGuards,
+                staleRows,
+                new RemovalChecks(plan, rows, visibility),
+                returningRows);
         decision = new Decision(waves, precedence, completeness, pages);
         load();
     }

@@ -46,7 +46,8 @@ record HiddenContext(Visibility visibility, Row row, Change change) {
     /** Whether the change is an edit without a row of its own, and readers still have the row that it is for under a former key. */
     private boolean bringsItsRowToThisKey(Event event) {
         Claim body = change.body;
-        boolean isPatch = change.kind == State.START ? !body.exists() : change.kind == State.CHANGE && body.is(Claim.OF_PATCH);
+        boolean isPatch =
+                change.kind == State.START ? !body.exists() : change.kind == State.CHANGE && body.is(Claim.OF_PATCH);
         return (change.kind == State.ERASE || (isPatch && !body.is(Claim.LATE | Claim.FOLLOWS)))
                 && isSupport(event.kind, event.body)
                 && event.body.is(Claim.MOVED)

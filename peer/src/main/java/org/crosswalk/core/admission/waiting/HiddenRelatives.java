@@ -50,7 +50,8 @@ final class HiddenRelatives {
             return;
         }
         Tables present = new Tables(plan, rows.present());
-        Value[] row = present.row(child.rel, child.key) instanceof Image image ? image.values() : lastValues(present, child);
+        Value[] row =
+                present.row(child.rel, child.key) instanceof Image image ? image.values() : lastValues(present, child);
         for (Constraints.Reference reference : constraints.of(child.rel).parents()) {
             Constraints.Columns key = reference.parent();
             if (reference.child().of(row) instanceof Value[] values
@@ -68,9 +69,12 @@ final class HiddenRelatives {
 
     /** The child and its parent may both have left since, by a wave that is hidden too. */
     private Value @Nullable [] lastValues(Tables present, Row child) {
-        boolean endIsHidden = child.events.stream().anyMatch(event -> event.kind == State.END && visibility.isPending(event.born));
+        boolean endIsHidden =
+                child.events.stream().anyMatch(event -> event.kind == State.END && visibility.isPending(event.born));
         List<Image.Piece> ghosts = endIsHidden ? present.ghosts(child.rel, child.key) : List.of();
-        return ghosts.isEmpty() ? null : present.ghost(child.rel, ghosts.getFirst()).values();
+        return ghosts.isEmpty()
+                ? null
+                : present.ghost(child.rel, ghosts.getFirst()).values();
     }
 
     private void add(Row relative, int kind, Tau wave, Set<Tau> needs) {

@@ -3,7 +3,6 @@ package org.crosswalk.core.admission.waiting;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.crosswalk.model.value.Tau;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.Visibility;
@@ -16,6 +15,7 @@ import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
+import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
 /**
@@ -36,25 +36,35 @@ record ReturningRows(Plan plan, Rows rows, Visibility visibility, StaleRows stal
     /** Before a neighbour's change of a parent is stored. A copy whose visit ends hears of no later number, so only its birth tells that it is the same row. */
     void note(PendingWrite write, Row parent, Change change) {
         Claim body = change.body;
-        if (change.count <= 0 || change.kind != State.START || !body.exists() || body.birth().isNone()) {
+        if (change.count <= 0
+                || change.kind != State.START
+                || !body.exists()
+                || body.birth().isNone()) {
             return;
         }
-        if ((body.is(Claim.MOVED) || rows.hasMoves(parent.rel)) && copies(parent, body).anyMatch(copy -> !copy.id.equals(parent.id))) {
+        if ((body.is(Claim.MOVED) || rows.hasMoves(parent.rel))
+                && copies(parent, body).anyMatch(copy -> !copy.id.equals(parent.id))) {
             write.staleRows().add(RENUMBERED);
         }
-        if (parent.rel.naming() == null && !body.is(Claim.MOVED) && starts(parent).noneMatch(start -> start.body.birth().equals(body.birth()))) {
+        if (parent.rel.naming() == null
+                && !body.is(Claim.MOVED)
+                && starts(parent).noneMatch(start -> start.body.birth().equals(body.birth()))) {
             rows.index(parent, parent.rel.byBirth, List.of(body.identity()));
         }
     }
 
     void addNeeds(OpenWave wave) {
-        boolean isLate = wave.hasShown || wave.writes.stream().flatMap(write -> write.transactions().stream()).anyMatch(txn -> !txn.equals(wave.stamp));
+        boolean isLate = wave.hasShown
+                || wave.writes.stream()
+                        .flatMap(write -> write.transactions().stream())
+                        .anyMatch(txn -> !txn.equals(wave.stamp));
         for (PendingWrite write : wave.writes) {
             if (write.staleRows().contains(RENUMBERED)) {
                 wave.stuckNeeds.addAll(staleRows.collect(write, row -> endsOfFormerCopies(row, wave.stamp)));
             }
             if (isLate && write.weight() <= MOST_WEIGHT) {
-                wave.stuckNeeds.addAll(staleRows.collect(write, row -> Stream.concat(returnsOf(row, wave.stamp), startsOfParents(row, wave.stamp))));
+                wave.stuckNeeds.addAll(staleRows.collect(
+                        write, row -> Stream.concat(returnsOf(row, wave.stamp), startsOfParents(row, wave.stamp))));
             }
         }
     }
@@ -72,18 +82,27 @@ record ReturningRows(Plan plan, Rows rows, Visibility visibility, StaleRows stal
         return starts(row)
                 .filter(mine -> row.rel.isParent && wave.equals(visibility.pendingWave(mine.born)))
                 .flatMap(mine -> {
-                    List<Row> all = Stream.concat(Stream.of(row), copies(row, mine.body)).distinct().toList();
-                    return all.stream().flatMap(latest -> starts(latest)
-                            .filter(start -> start.body.is(Claim.MOVED) && start.body.birth().equals(mine.body.birth())
-                                    && (latest.equals(row) ? start.equals(mine) : start.tau.isAfter(mine.tau) && !visibility.isPending(start.born)))
-                            .flatMap(start -> (latest.equals(row) ? all.stream().filter(former -> !former.equals(row)) : Stream.of(row))
-                                    .flatMap(former -> endsOf(former, start.txn))));
+                    List<Row> all = Stream.concat(Stream.of(row), copies(row, mine.body))
+                            .distinct()
+                            .toList();
+                    return all.stream()
+                            .flatMap(latest -> starts(latest)
+                                    .filter(start -> start.body.is(Claim.MOVED)
+                                            && start.body.birth().equals(mine.body.birth())
+                                            && (latest.equals(row)
+                                                    ? start.equals(mine)
+                                                    : start.tau.isAfter(mine.tau) && !visibility.isPending(start.born)))
+                                    .flatMap(start -> (latest.equals(row)
+                                                    ? all.stream().filter(former -> !former.equals(row))
+                                                    : Stream.of(row))
+                                            .flatMap(former -> endsOf(former, start.txn))));
                 });
     }
 
     /** The waves whose earlier ends of it are hidden, or may be stuck. A notice calls it by one of its names, or by its key. */
     private Stream<Tau> endsOf(Row former, Tau before) {
-        Stream<Tau> hidden = wavesOf(former.events.stream().filter(event -> event.kind == State.END && event.txn.isBefore(before)));
+        Stream<Tau> hidden =
+                wavesOf(former.events.stream().filter(event -> event.kind == State.END && event.txn.isBefore(before)));
         if (!(new Tables(plan, rows.present()).row(former.rel, former.key) instanceof Image live)) {
             return hidden;
         }

@@ -209,7 +209,9 @@ final class StaleRows {
 
     /** The waves before this one of which the end of a support with this subject or key may be stuck. */
     Set<Tau> endersOf(int tag, Tau before) {
-        return byRow.get(row(NO_TABLE, tag)) instanceof NavigableMap<Tau, Absence> ends ? ends.headMap(before).keySet() : Set.of();
+        return byRow.get(row(NO_TABLE, tag)) instanceof NavigableMap<Tau, Absence> ends
+                ? ends.headMap(before).keySet()
+                : Set.of();
     }
 
     /** Has a wave judged again when there is news of a stuck one. */
