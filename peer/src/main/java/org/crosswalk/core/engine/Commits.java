@@ -160,9 +160,20 @@ final class Commits {
                 done.request().memo(),
                 done.request().signature(),
                 done.request().terms().more());
+        keepWaysBack(stamp, done.changes(), firing);
         core.jobs.fireOwn(firing, stamp, done.changes().size());
         return new Outcome.Committed(
                 core.plan.name(stamp), stamp.sortable(), done.request().generated());
+    }
+
+    /** What is kept goes out with the transaction, and shows here like its echo. */
+    private void keepWaysBack(Tau stamp, List<Change> changes, Firing firing) {
+        List<Change> kept = KeptWaysBack.toLog(core, changes);
+        if (!kept.isEmpty()) {
+            Arrival arrival = new Arrival(core.gate, core.replay, stamp, Arrival.Kind.REMOTE, 0);
+            KeptCorrections.keep(core, kept, arrival, firing);
+            core.gate.file(arrival, true);
+        }
     }
 
     /** Runs a transaction that has been acknowledged already. It cannot be refused, only held. */

@@ -36,7 +36,7 @@ public record Given(int peer, int head, List<Value> row, List<Value> subject, in
     }
 
     /** Whether it updates the row that its match came from. */
-    boolean isReturn() {
+    public boolean isReturn() {
         return !claim.exists() && claim.flags() == 0 && head != Plan.SCOUT;
     }
 

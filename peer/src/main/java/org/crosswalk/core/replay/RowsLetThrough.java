@@ -1,6 +1,7 @@
 package org.crosswalk.core.replay;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,16 +12,17 @@ import org.crosswalk.core.meaning.Said;
 import org.crosswalk.core.meaning.Speaker;
 import org.crosswalk.model.value.Tau;
 
-/** The rows that an item's readers have begun to give after some time. A change of the item at that time may take them back. */
+/** The rows that an item's readers have begun to give, and the corrections that they have sent back, after some time. A change of the item at that time may take them back. */
 public final class RowsLetThrough {
     /** So many are asked. An item with more, such as the guard of a whole course, is taken to have let a later row through. */
     private static final int MOST_READERS = 1_024;
 
-    private record Start(Row speaker, Side side, Saying before, Saying saying, Set<Integer> lines) {}
+    private record Start(Row speaker, Side side, Saying before, Saying saying, Set<Integer> lines, boolean isOfCorrections) {}
 
     private final Replay replay;
     private final List<Start> starts = new ArrayList<>(0);
     private final boolean hasUnaskedReaders;
+    private final boolean withReaders;
 
     /**
      * Before the change is applied. Without its readers, only the item's own speaker is asked.
@@ -29,6 +31,7 @@ public final class RowsLetThrough {
      */
     public RowsLetThrough(Replay replay, Row item, Tau time, boolean withReaders, long clock) {
         this.replay = replay;
+        this.withReaders = withReaders;
         Set<Key> local = new LinkedHashSet<>(List.of(item.id));
         Set<Key> remote = new LinkedHashSet<>(local);
         for (long slot : withReaders ? replay.slots(item, List.of(item.stateAt(time.previous()))) : Set.<Long>of()) {
@@ -50,12 +53,35 @@ public final class RowsLetThrough {
     private void addStarts(Row speaker, Side side, Tau txn) {
         List<Saying> timeline = replay.sayings.since(speaker, side, txn);
         for (int i = 1; i < timeline.size(); i++) {
-            Set<Integer> lines = linesOfRows(timeline.get(i).said());
-            lines.removeAll(linesOfRows(timeline.get(i - 1).said()));
-            if (!lines.isEmpty() && !timeline.get(i).tau().isOfSameTxn(txn)) {
-                starts.add(new Start(speaker, side, timeline.get(i - 1), timeline.get(i), lines));
+            if (!timeline.get(i).tau().isOfSameTxn(txn)) {
+                addStart(speaker, side, timeline.get(i - 1), timeline.get(i), false);
+                if (withReaders && side == Side.REMOTE) {
+                    addStart(speaker, side, timeline.get(i - 1), timeline.get(i), true);
+                }
             }
         }
+    }
+
+    private void addStart(Row speaker, Side side, Saying before, Saying saying, boolean isOfCorrections) {
+        Set<Integer> lines = lines(saying.said(), isOfCorrections);
+        lines.removeAll(lines(before.said(), isOfCorrections));
+        if (!lines.isEmpty()) {
+            starts.add(new Start(speaker, side, before, saying, lines, isOfCorrections));
+        }
+    }
+
+    private static Set<Integer> lines(Said said, boolean areOfCorrections) {
+        return areOfCorrections ? correctionsSentBack(said) : linesOfRows(said);
+    }
+
+    /** Each is known by its age, whichever way it takes. */
+    private static Set<Integer> correctionsSentBack(Said said) {
+        return said.claims().stream()
+                .filter(Given::isReturn)
+                .flatMap(given -> Arrays.stream(given.claim().cells()))
+                .filter(cell -> cell != null && cell.isCorrection())
+                .map(cell -> cell.age().hashCode())
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     /** A row keeps its line under a new key. */
@@ -81,7 +107,13 @@ public final class RowsLetThrough {
     public boolean isOneTakenBack() {
         return hasUnaskedReaders
                 || starts.stream()
-                        .anyMatch(start -> !linesOfRows(saidAgain(start)).containsAll(start.lines));
+                        .filter(start -> !start.isOfCorrections || isLiveThen(start))
+                        .anyMatch(start -> !lines(saidAgain(start), start.isOfCorrections).containsAll(start.lines));
+    }
+
+    /** One that has left sends its corrections back as a ghost. One that has only lost its way back would take them from its home. */
+    private static boolean isLiveThen(Start start) {
+        return start.speaker.stateAt(start.saying.tau()).live(start.speaker.rel) != null;
     }
 
     private Said saidAgain(Start start) {
