@@ -38,7 +38,9 @@ final class KeptWaysBack {
         }
         KeptWaysBack ways = new KeptWaysBack(core);
         for (Change change : changes) {
-            if (change.count > 0 && change.kind != Change.COUNT && !change.tau.isEdition()
+            if (change.count > 0
+                    && change.kind != Change.COUNT
+                    && !change.tau.isEdition()
                     && WaysBack.mayBeTaken(core.plan, change.rel, change.body, change.txn)) {
                 ways.note(change);
             }
@@ -48,9 +50,12 @@ final class KeptWaysBack {
 
     private void note(Change correction) {
         WaysBack ways = new WaysBack(core.plan, correction.rel, core.plan.open(correction.row), correction.txn);
-        for (Image guard : ways.guardsOfClosedOnes(core.rows.present().before(correction.tau.inRound(Tau.ROUNDS)), core.visibility.tables())) {
+        for (Image guard : ways.guardsOfClosedOnes(
+                core.rows.present().before(correction.tau.inRound(Tau.ROUNDS)), core.visibility.tables())) {
             Row item = core.rows.get(guard.rel(), guard.parts().getFirst().key());
-            if (item.events.stream().anyMatch(event -> event.txn.isBefore(correction.txn) && core.visibility.isPending(event.born))
+            if (item.events.stream()
+                            .anyMatch(event ->
+                                    event.txn.isBefore(correction.txn) && core.visibility.isPending(event.born))
                     && asShown(item, correction.tau) != null) {
                 needed.merge(item, correction.tau, Tau::min);
             }
@@ -73,7 +78,9 @@ final class KeptWaysBack {
         if (then.live(guard.rel) != null) {
             return KeptGuard.values(guard.rel, guard.key, shown, then);
         }
-        return guard.rel.isGuardOnACycle && shown.live(guard.rel) instanceof Life life && life.statements().getFirst().claim().birth().isSome()
+        return guard.rel.isGuardOnACycle
+                        && shown.live(guard.rel) instanceof Life life
+                        && life.statements().getFirst().claim().birth().isSome()
                 ? KeptGuard.of(guard.rel, life.statements().getFirst().claim())
                 : null;
     }

@@ -17,7 +17,8 @@ public final class RowsLetThrough {
     /** So many are asked. An item with more, such as the guard of a whole course, is taken to have let a later row through. */
     private static final int MOST_READERS = 1_024;
 
-    private record Start(Row speaker, Side side, Saying before, Saying saying, Set<Integer> lines, boolean isOfCorrections) {}
+    private record Start(
+            Row speaker, Side side, Saying before, Saying saying, Set<Integer> lines, boolean isOfCorrections) {}
 
     private final Replay replay;
     private final List<Start> starts = new ArrayList<>(0);
@@ -108,7 +109,8 @@ public final class RowsLetThrough {
         return hasUnaskedReaders
                 || starts.stream()
                         .filter(start -> !start.isOfCorrections || isLiveThen(start))
-                        .anyMatch(start -> !lines(saidAgain(start), start.isOfCorrections).containsAll(start.lines));
+                        .anyMatch(start ->
+                                !lines(saidAgain(start), start.isOfCorrections).containsAll(start.lines));
     }
 
     /** One that has left sends its corrections back as a ghost. One that has only lost its way back would take them from its home. */
