@@ -124,6 +124,11 @@ public final class Gate implements Pages.Listener {
         return !pages.isSealed(txn) || pages.isStuck(txn) || waves.get(txn) != null;
     }
 
+    /** Whether all of its own wave has arrived everywhere. It may still wait here. */
+    boolean isSettled(Tau txn) {
+        return pages.isSealed(txn) && !pages.isStuck(txn);
+    }
+
     /** That may read many from the store. */
     public List<Tau> wavesWithWrites() {
         return waves.stamps().stream().filter(this::hasWrites).toList();
