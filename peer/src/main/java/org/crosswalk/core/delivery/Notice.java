@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.Map;
 import java.util.Set;
 import org.crosswalk.core.meaning.Plan;
@@ -180,9 +181,18 @@ public record Notice(
     public static List<Notice> read(byte[] bytes) {
         List<Notice> notices = new ArrayList<>();
         for (Decoder in = new Decoder(bytes); in.hasMore(); ) {
-            boolean isPutOff = in.fixed64() == PUT_OFF;
-            notices.addAll(NoticeGroup.read(new Decoder(in.bytes()), isPutOff));
+            notices.addAll(readGroup(in));
         }
         return notices;
+    }
+
+    /** The same, but each message's are read only when they are asked for. */
+    public static Stream<Notice> stream(byte[] bytes) {
+        return Stream.iterate(new Decoder(bytes), Decoder::hasMore, in -> in).flatMap(in -> readGroup(in).stream());
+    }
+
+    private static List<Notice> readGroup(Decoder in) {
+        boolean isPutOff = in.fixed64() == PUT_OFF;
+        return NoticeGroup.read(new Decoder(in.bytes()), isPutOff);
     }
 }

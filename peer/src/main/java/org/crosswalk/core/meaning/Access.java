@@ -76,8 +76,7 @@ public final class Access {
      */
     public List<List<Value>> entries(List<Value> key, State state) {
         if (lister != null) {
-            List<Value> listed = lister.apply(state);
-            return listed.isEmpty() ? List.of() : listed.stream().map(List::of).toList();
+            return state.entries(lister);
         }
         List<List<Value>> all = new ArrayList<>(1);
         if (isPrefix()) {

@@ -52,6 +52,7 @@ public final class Binding {
 
     private Map<Value, Value> resolved = Map.of();
     private Map<Value, List<Value>> spelled = Map.of();
+    private Map<Value, List<Value>> offered = Map.of();
 
     Binding(Plan plan, World world, boolean isUnbound) {
         this.plan = plan;
@@ -272,7 +273,7 @@ public final class Binding {
     }
 
     private List<Value> searchSpellings(Value meant) {
-        List<Value> found = everBoundTo(meant);
+        List<Value> found = new ArrayList<>(everBoundTo(meant));
         for (int i = found.size() - 1; i > 0; i--) {
             if (!resolve(found.get(i)).equals(meant)) {
                 found.remove(i);
@@ -284,7 +285,12 @@ public final class Binding {
 
     /** The value, and all that are offered it. */
     public List<Value> everBoundTo(Value value) {
-        return everBoundTo(value, bound -> world.find(plan.byBoundValue, bound));
+        List<Value> known = offered.get(value);
+        if (known == null) {
+            known = everBoundTo(value, bound -> world.find(plan.byBoundValue, bound));
+            offered = known.size() > 2 ? with(offered, value, known) : offered;
+        }
+        return known;
     }
 
     public static List<Value> everBoundTo(

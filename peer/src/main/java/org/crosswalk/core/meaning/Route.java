@@ -61,12 +61,18 @@ public final class Route {
 
     /** Whether it was in or beside this place: ever, or since it was last read from a parent. */
     public boolean visited(int place, boolean ever) {
-        for (int step : steps) {
-            if ((step & ~(ever ? BESIDE | OLD : BESIDE)) == place) {
+        for (int at = firstFrom(place); at < steps.length && steps[at] <= (place | BESIDE | OLD); at++) {
+            if (ever || (steps[at] & OLD) == 0) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** The position of the first step that is not below this one. */
+    private int firstFrom(int step) {
+        int found = Arrays.binarySearch(steps, step);
+        return found < 0 ? ~found : found;
     }
 
     boolean wasIn(int place) {
@@ -148,10 +154,7 @@ public final class Route {
 
     /** A place that is passed again is no longer old. */
     public Route plus(int step) {
-        int at = 0;
-        while (at < steps.length && (steps[at] | OLD) < (step | OLD)) {
-            at++;
-        }
+        int at = firstFrom(step & ~OLD);
         boolean isKnown = at < steps.length && (steps[at] | OLD) == (step | OLD);
         if (isKnown && steps[at] <= step) {
             return flagged(false, isCopy);

@@ -48,6 +48,7 @@ public final class Tables {
     private Map<Tau, Tables> earlier = Map.of();
 
     private Map<Search, Image> merged = Map.of();
+    private Map<Rel, Succession> successions = Map.of();
 
     public Tables(Plan plan, World world) {
         this(plan, world, false);
@@ -149,7 +150,7 @@ public final class Tables {
             parts.sort(Comparator.comparing(part -> part.life().since));
         }
         int stating = parts.size();
-        Succession succession = new Succession(world, rel);
+        Succession succession = succession(rel);
         List<Image.Piece> named = rel.naming != null && spellings.size() > 1 ? ghosts(rel, key) : List.of();
         succession.addEarlierParts(parts, rel.naming != null ? named : ghosts);
         assert Sameness.inheritsNothingDeleted(parts) : "a deleted row's edits pass to another";
@@ -157,6 +158,14 @@ public final class Tables {
             succession.addWhatHiddenRowsHear(parts, hiddenNamesakes(rel, named, parts, stating));
         }
         return merged(rel, parts, stating);
+    }
+
+    private Succession succession(Rel rel) {
+        if (!isForMappings) {
+            return new Succession(world, rel);
+        }
+        successions = successions.isEmpty() ? new HashMap<>(4) : successions;
+        return successions.computeIfAbsent(rel, _ -> new Succession(world, rel));
     }
 
     /** A hidden row may have had this one's id, and got another name since. */
@@ -208,7 +217,7 @@ public final class Tables {
 
     public Image ghost(Rel rel, Image.Piece ghost) {
         List<Image.Piece> parts = new ArrayList<>(List.of(ghost));
-        new Succession(world, rel)
+        succession(rel)
                 .addEarlierParts(
                         parts,
                         rel.naming == null

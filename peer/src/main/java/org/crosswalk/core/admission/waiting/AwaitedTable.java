@@ -16,9 +16,8 @@ final class AwaitedTable {
 
     /** The first that one of its stuck changes leads to. If it has none, and only waits with another, it is this peer's first. */
     static Table of(Plan plan, Pages pages, Tau wave) {
-        List<Notice> stuck = pages.isStuck(wave) ? Notice.read(pages.notices(wave)) : List.of();
-        return stuck.stream()
-                .map(Notice::head)
+        Stream<Notice> stuck = pages.isStuck(wave) ? Notice.stream(pages.notices(wave)) : Stream.empty();
+        return stuck.map(Notice::head)
                 .distinct()
                 .filter(head -> head >= Plan.HEADS && head / Plan.HEADS <= plan.mappings.size())
                 .flatMap(head -> tablesAfter(plan, plan.mappings.get(head / Plan.HEADS - 1)))
