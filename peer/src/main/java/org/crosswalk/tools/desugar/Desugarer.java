@@ -30,6 +30,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import org.crosswalk.model.plain.FixedList;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -45,6 +50,7 @@ public final class Desugarer {
     /** The packages that get {@link IndexedLoops}. */
     private static final Pattern ONE_THREAD = Pattern.compile("org\\.crosswalk\\.(core|model)\\b.*");
 
+    private final ClassLoader loader;
     private final ClassFile format;
 
     private final Map<ClassDesc, byte[]> classes = new HashMap<>();
@@ -53,6 +59,7 @@ public final class Desugarer {
     private final Map<ClassDesc, List<ClassDesc>> added = new HashMap<>();
 
     private Desugarer(ClassLoader loader) {
+        this.loader = loader;
         format = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(
                 ClassHierarchyResolver.ofResourceParsing(loader).cached()));
     }
@@ -100,17 +107,44 @@ public final class Desugarer {
                 .orElse(owner);
         byte[] rewritten = format.transformClass(
                 model, ClassTransform.transformingMethodBodies((code, element) -> copy(element, code, owner, host)));
-        classes.put(owner, ONE_THREAD.matcher(owner.packageName()).matches() ? withIndexedLoops(rewritten) : rewritten);
+        if (ONE_THREAD.matcher(owner.packageName()).matches()) {
+            rewritten = with(rewritten, IndexedLoops::new);
+            rewritten = with(rewritten, _ -> this::copyUnlessCastToAnInterface);
+        }
+        if (!owner.packageName().equals(FixedList.class.getPackageName())) {
+            rewritten = with(rewritten, ShortStreams::new);
+            rewritten = with(rewritten, _ -> new PlainCalls());
+        }
+        classes.put(owner, rewritten);
     }
 
-    private byte[] withIndexedLoops(byte[] bytes) {
+    private byte[] with(byte[] bytes, Function<CodeModel, CodeTransform> rewriting) {
         return format.transformClass(format.parse(bytes), ClassTransform.transformingMethods((method, element) -> {
             if (element instanceof CodeModel body) {
-                method.transformCode(body, new IndexedLoops(body));
+                method.transformCode(body, rewriting.apply(body));
             } else {
                 method.with(element);
             }
         }));
+    }
+
+    /** The first compiler searches the class's interfaces for each such cast, and generics make many. Any call through one checks again. */
+    private void copyUnlessCastToAnInterface(CodeBuilder code, CodeElement element) {
+        if (!(element instanceof TypeCheckInstruction cast
+                && cast.opcode() == Opcode.CHECKCAST
+                && isInterface(cast.type().asSymbol()))) {
+            code.with(element);
+        }
+    }
+
+    private boolean isInterface(ClassDesc type) {
+        try {
+            return !type.isArray()
+                    && Class.forName(internalName(type).replace('/', '.'), false, loader)
+                            .isInterface();
+        } catch (ClassNotFoundException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private void copy(CodeElement element, CodeBuilder code, ClassDesc owner, ClassDesc host) {

@@ -1,0 +1,109 @@
+package org.crosswalk.model.plain;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A stream that only filters and maps. Most of ours have no element or one, and the JDK's take dozens of calls to find that out. */
+public final class ShortStream {
+    private static final Object END = new Object();
+    private static final ShortStream EMPTY = new ShortStream(Collections.emptyIterator(), null, null, null);
+
+    // The first stage has a source. Each other has the stage before it, and a filter or a mapper.
+    private final @Nullable Iterator<?> source;
+    private final @Nullable ShortStream before;
+    private final @Nullable Predicate<Object> filter;
+    private final @Nullable Function<Object, ?> mapper;
+
+    private ShortStream(
+            @Nullable Iterator<?> source,
+            @Nullable ShortStream before,
+            @Nullable Predicate<Object> filter,
+            @Nullable Function<Object, ?> mapper) {
+        this.source = source;
+        this.before = before;
+        this.filter = filter;
+        this.mapper = mapper;
+    }
+
+    public static ShortStream stream(Collection<?> all) {
+        return all.isEmpty() ? EMPTY : new ShortStream(all.iterator(), null, null, null);
+    }
+
+    public static ShortStream stream(Object[] all) {
+        return stream(FixedList.keeping(all));
+    }
+
+    public ShortStream filter(Predicate<Object> test) {
+        return this == EMPTY ? this : new ShortStream(null, this, test, null);
+    }
+
+    public ShortStream map(Function<Object, ?> function) {
+        return this == EMPTY ? this : new ShortStream(null, this, null, function);
+    }
+
+    public boolean anyMatch(Predicate<Object> test) {
+        return this != EMPTY && next(test, true) != END;
+    }
+
+    public boolean noneMatch(Predicate<Object> test) {
+        return !anyMatch(test);
+    }
+
+    public boolean allMatch(Predicate<Object> test) {
+        return this == EMPTY || next(test, false) == END;
+    }
+
+    public Optional<?> findFirst() {
+        Object first = next();
+        return first == END ? Optional.empty() : Optional.of(first);
+    }
+
+    public void forEach(Consumer<Object> action) {
+        for (Object item = next(); item != END; item = next()) {
+            action.accept(item);
+        }
+    }
+
+    public List<?> toList() {
+        Object first = next();
+        if (first == END) {
+            return FixedList.of();
+        }
+        Object[] items = {first};
+        int size = 1;
+        for (Object item = next(); item != END; item = next()) {
+            items = size < items.length ? items : Arrays.copyOf(items, 2 * size);
+            items[size++] = item;
+        }
+        return FixedList.keeping(size == items.length ? items : Arrays.copyOf(items, size));
+    }
+
+    private Object next() {
+        if (before == null) {
+            return this != EMPTY && requireNonNull(source).hasNext() ? source.next() : END;
+        } else if (filter != null) {
+            return before.next(filter, true);
+        }
+        Object item = before.next();
+        return item == END ? END : requireNonNull(mapper).apply(item);
+    }
+
+    private Object next(Predicate<Object> test, boolean outcome) {
+        Object item = next();
+        while (item != END && test.test(item) != outcome) {
+            item = next();
+        }
+        return item;
+    }
+}

@@ -1,0 +1,54 @@
+package org.crosswalk.tools.desugar;
+
+import static java.lang.constant.ConstantDescs.CD_List;
+import static java.lang.constant.ConstantDescs.CD_Object;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.crosswalk.model.plain.FixedList;
+
+/** Sends calls of lists to the static methods of {@link FixedList} that stand for them, and copies arrays without a call into the JVM. */
+final class PlainCalls implements CodeTransform {
+    private static final ClassDesc FIXED = ClassDesc.of(FixedList.class.getName());
+    private static final Set<String> OWNERS = Set.of("java/util/List", "java/util/stream/Stream");
+    private static final MethodTypeDesc COPY =
+            MethodTypeDesc.of(CD_Object.arrayType(), CD_Object.arrayType(), CD_Object.arrayType());
+
+    /** Their names and descriptors. The receiver of the call that one stands for is its first parameter. */
+    private static final Set<String> STAND_INS = Arrays.stream(FixedList.class.getDeclaredMethods())
+            .filter(method -> Modifier.isStatic(method.getModifiers()) && Modifier.isPublic(method.getModifiers()))
+            .map(method -> method.getName()
+                    + java.lang.invoke.MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                            .descriptorString())
+            .collect(Collectors.toSet());
+
+    @Override
+    public void accept(CodeBuilder code, CodeElement element) {
+        if (!(element instanceof InvokeInstruction call)) {
+            code.with(element);
+            return;
+        }
+        ClassDesc owner = call.owner().asSymbol();
+        String name = call.name().stringValue();
+        MethodTypeDesc type = call.opcode() == Opcode.INVOKEINTERFACE
+                ? call.typeSymbol().insertParameterTypes(0, owner)
+                : call.typeSymbol();
+        if (OWNERS.contains(call.owner().asInternalName()) && STAND_INS.contains(name + type.descriptorString())
+            && !(Boolean.getBoolean("nohelp") && owner.equals(CD_List) && call.opcode() == Opcode.INVOKEINTERFACE)) {
+            code.invokestatic(FIXED, name, type);
+        } else if (name.equals("clone") && owner.isArray() && !owner.componentType().isPrimitive()) {
+            code.dup().arraylength().anewarray(owner.componentType()).invokestatic(FIXED, "copy", COPY);
+        } else {
+            code.with(element);
+        }
+    }
+}
