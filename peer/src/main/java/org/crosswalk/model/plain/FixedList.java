@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -13,12 +12,11 @@ import java.util.RandomAccess;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * An unmodifiable list. The JDK has one class for one or two elements, and another for none or more. With {@code ArrayList} that makes three at
- * most calls, which neither compiler can bind.
+ * most calls, which neither compiler can bind. Unlike those, it may be asked whether it has null.
  */
 public final class FixedList<E> extends AbstractList<E> implements RandomAccess {
     private static final FixedList<?> EMPTY = new FixedList<>(new Object[0]);
@@ -77,22 +75,6 @@ public final class FixedList<E> extends AbstractList<E> implements RandomAccess 
 
     static List<?> keeping(Object[] items) {
         return items.length == 0 ? EMPTY : new FixedList<>(items);
-    }
-
-    public static int size(List<?> list) {
-        return list instanceof FixedList ? ((FixedList<?>) list).items.length : list.size();
-    }
-
-    public static boolean isEmpty(List<?> list) {
-        return list instanceof FixedList ? list == EMPTY : list.isEmpty();
-    }
-
-    public static Object get(List<?> list, int at) {
-        return list instanceof FixedList ? ((FixedList<?>) list).items[at] : list.get(at);
-    }
-
-    public static Object getFirst(List<?> list) {
-        return list instanceof FixedList ? ((FixedList<?>) list).getFirst() : list.getFirst();
     }
 
     @Override

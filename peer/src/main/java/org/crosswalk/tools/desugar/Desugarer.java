@@ -17,10 +17,13 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.attribute.NestHostAttribute;
 import java.lang.classfile.attribute.NestMembersAttribute;
 import java.lang.classfile.attribute.RuntimeVisibleTypeAnnotationsAttribute;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,17 +34,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.lang.classfile.CodeTransform;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.TypeCheckInstruction;
-import org.crosswalk.model.plain.FixedList;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.crosswalk.model.plain.FixedList;
 
 /**
  * Copies a folder of classes, and gives each lambda, each switch on types, and each record's {@code equals} and {@code hashCode} a
  * plain class. The JVM's first compiler calls into the JVM for each capturing lambda, and through chains of method handles for the
- * others. The core also gets {@link IndexedLoops}. See journal/optimising-a-crowd.md.
+ * others. All code also gets {@link ShortStreams} and {@link PlainCalls}, and the core {@link IndexedLoops}. See
+ * journal/optimising-a-crowd.md and journal/fifth-cost-of-a-row.md.
  */
 public final class Desugarer {
     /** Each new class has a static method of this name, which takes and gives the same as the call that it replaces. */

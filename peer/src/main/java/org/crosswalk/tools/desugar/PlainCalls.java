@@ -1,6 +1,5 @@
 package org.crosswalk.tools.desugar;
 
-import static java.lang.constant.ConstantDescs.CD_List;
 import static java.lang.constant.ConstantDescs.CD_Object;
 
 import java.lang.classfile.CodeBuilder;
@@ -10,13 +9,14 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.crosswalk.model.plain.FixedList;
 
-/** Sends calls of lists to the static methods of {@link FixedList} that stand for them, and copies arrays without a call into the JVM. */
+/** Has {@link FixedList} make the lists that the JDK would make unmodifiable, and copies arrays without a call into the JVM. */
 final class PlainCalls implements CodeTransform {
     private static final ClassDesc FIXED = ClassDesc.of(FixedList.class.getName());
     private static final Set<String> OWNERS = Set.of("java/util/List", "java/util/stream/Stream");
@@ -27,7 +27,7 @@ final class PlainCalls implements CodeTransform {
     private static final Set<String> STAND_INS = Arrays.stream(FixedList.class.getDeclaredMethods())
             .filter(method -> Modifier.isStatic(method.getModifiers()) && Modifier.isPublic(method.getModifiers()))
             .map(method -> method.getName()
-                    + java.lang.invoke.MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                    + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
                             .descriptorString())
             .collect(Collectors.toSet());
 
@@ -42,10 +42,11 @@ final class PlainCalls implements CodeTransform {
         MethodTypeDesc type = call.opcode() == Opcode.INVOKEINTERFACE
                 ? call.typeSymbol().insertParameterTypes(0, owner)
                 : call.typeSymbol();
-        if (OWNERS.contains(call.owner().asInternalName()) && STAND_INS.contains(name + type.descriptorString())
-            && !(Boolean.getBoolean("nohelp") && owner.equals(CD_List) && call.opcode() == Opcode.INVOKEINTERFACE)) {
+        if (OWNERS.contains(call.owner().asInternalName()) && STAND_INS.contains(name + type.descriptorString())) {
             code.invokestatic(FIXED, name, type);
-        } else if (name.equals("clone") && owner.isArray() && !owner.componentType().isPrimitive()) {
+        } else if (name.equals("clone")
+                && owner.isArray()
+                && !owner.componentType().isPrimitive()) {
             code.dup().arraylength().anewarray(owner.componentType()).invokestatic(FIXED, "copy", COPY);
         } else {
             code.with(element);

@@ -10,12 +10,12 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LabelTarget;
-import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
@@ -89,7 +89,8 @@ final class ShortStreams implements CodeTransform {
         for (int at = start + 1; at < elements.size() && above >= 0; at++) {
             int depth = above;
             switch (elements.get(at)) {
-                case InvokeInstruction call when taken(call) > depth -> {
+                case InvokeInstruction call
+                when taken(call) > depth -> {
                     String name = call.name().stringValue();
                     calls.add(at);
                     if (!call.owner().asSymbol().equals(STREAM)
@@ -114,8 +115,8 @@ final class ShortStreams implements CodeTransform {
 
     private boolean jumpedTo(LabelTarget target) {
         return elements.stream()
-                .anyMatch(element ->
-                        element instanceof BranchInstruction jump && jump.target().equals(target.label()));
+                .anyMatch(element -> element instanceof BranchInstruction jump
+                        && jump.target().equals(target.label()));
     }
 
     private static int taken(InvokeInstruction call) {
@@ -127,14 +128,15 @@ final class ShortStreams implements CodeTransform {
         return switch (instruction) {
             case LoadInstruction _, ConstantInstruction _ -> above + 1;
             case FieldInstruction field when field.opcode() == Opcode.GETSTATIC -> above + 1;
-            default -> above == 0
-                    ? -1
-                    : switch (instruction.opcode()) {
-                        case GETFIELD, CHECKCAST -> above;
-                        case DUP -> above + 1;
-                        case POP -> above - 1;
-                        default -> -1;
-                    };
+            default ->
+                above == 0
+                        ? -1
+                        : switch (instruction.opcode()) {
+                            case GETFIELD, CHECKCAST -> above;
+                            case DUP -> above + 1;
+                            case POP -> above - 1;
+                            default -> -1;
+                        };
         };
     }
 }

@@ -10,6 +10,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
@@ -162,16 +163,88 @@ class DesugarerTest {
             }
             """;
 
+    private static final String LISTS = """
+            package org.crosswalk.core;
+
+            import java.util.*;
+            import java.util.function.*;
+            import java.util.stream.*;
+
+            public class Lists implements Supplier<List<Object>> {
+                static final Integer TWO = 2;
+                final List<Object> out = new ArrayList<>();
+                final Predicate<Integer> odd = n -> out.add("odd " + n) && n % 2 == 1;
+
+                void tried(Supplier<?> action) {
+                    try {
+                        out.add(String.valueOf(action.get()));
+                    } catch (NullPointerException | NoSuchElementException | IndexOutOfBoundsException
+                            | UnsupportedOperationException e) {
+                        out.add(e instanceof IndexOutOfBoundsException ? "beyond" : e.getClass());
+                    }
+                }
+
+                void shortOnes(Collection<Integer> all, long wide) {
+                    out.add(all.stream().filter(odd).map(n -> out.add("map " + n) ? n + wide : 0).toList());
+                    out.add(all.stream().map(n -> n == 2 ? null : n).toList());
+                    out.add(all.stream().filter(odd.negate()).findFirst());
+                    out.add(all.stream().anyMatch(odd) + " " + all.stream().allMatch(odd));
+                    out.add(all.stream().noneMatch(TWO::equals));
+                    out.add(all.stream().anyMatch(all.stream().filter(odd).toList()::contains));
+                    Arrays.stream(all.toArray()).forEach(out::add);
+                }
+
+                void longOnes(List<Integer> all) {
+                    Stream<Integer> named = all.stream().filter(odd);
+                    out.add(named.toList());
+                    out.add(all.stream().filter(odd).sorted(Comparator.reverseOrder()).toList());
+                    out.add(all.stream().anyMatch(all.size() > 1 ? odd : odd.negate()));
+                    out.add((all.isEmpty() ? Stream.of(7) : all.stream()).filter(odd).toList());
+                    out.add((all.isEmpty() ? all.stream() : Stream.of(7)).filter(odd).toList());
+                    out.add(Stream.concat(all.stream(), all.stream().filter(odd)).toList());
+                }
+
+                public List<Object> get() {
+                    Integer[] array = {4, 3, 2, 1, 0};
+                    List<List<Integer>> lists = List.of(List.of(), List.of(1), List.of(1, 2), List.of(2, 3, 2),
+                            List.of(array), List.copyOf(new ArrayList<>(List.of(1, 2))), new ArrayList<>(List.of(1)));
+                    Integer[] copy = array.clone();
+                    array[0] = 9;
+                    out.add(Arrays.toString(copy) + copy.getClass());
+                    for (List<Integer> list : lists) {
+                        shortOnes(list, 1L << 40);
+                        shortOnes(new TreeSet<>(list), 0);
+                        longOnes(list);
+                        out.add(list + " " + list.hashCode() + list.reversed() + list.indexOf(2) + list.contains(3));
+                        out.add(Arrays.toString(list.toArray()) + Arrays.toString(list.toArray(new Integer[0])));
+                        list.forEach(out::add);
+                        for (List<Integer> other : lists) out.add(list.equals(other));
+                        tried(list::getFirst);
+                        tried(list::getLast);
+                        tried(() -> list.get(2));
+                        tried(() -> list.iterator().next());
+                        tried(() -> list.add(1));
+                        tried(() -> list.set(0, 1));
+                        tried(() -> list.stream().map(n -> null).findFirst());
+                    }
+                    tried(() -> List.of(1, null));
+                    tried(() -> List.copyOf(Arrays.asList(1, null)));
+                    return out;
+                }
+            }
+            """;
+
+    @Test
+    void plainListsAndStreamsGiveTheSameAndCallTheSameInTheSameOrder(@TempDir Path folder) throws Exception {
+        Path copy = compareWithItsCopy("org.crosswalk.core.Lists", LISTS, folder);
+        assertThat(methodsThatCall(copy, call -> call.owner().name().equalsString("java/util/stream/Stream")))
+                .containsExactly("longOnes");
+    }
+
     @Test
     void theCoresLoopsOverListsGiveTheSameWithoutIterators(@TempDir Path folder) throws Exception {
         Path copy = compareWithItsCopy("org.crosswalk.core.Loops", LOOPS, folder);
-        assertThat(ClassFile.of().parse(copy).methods())
-                .filteredOn(method -> method.code()
-                        .orElseThrow()
-                        .elementStream()
-                        .anyMatch(element -> element instanceof InvokeInstruction call
-                                && call.name().equalsString("iterator")))
-                .extracting(method -> method.methodName().stringValue())
+        assertThat(methodsThatCall(copy, call -> call.name().equalsString("iterator")))
                 .containsExactly("byHand");
     }
 
@@ -180,6 +253,16 @@ class DesugarerTest {
         Path copy = compareWithItsCopy("Sample", SAMPLE, folder);
         assertThat(bootstraps(folder.resolve("compiled/Sample.class"))).contains("metafactory");
         assertThat(bootstraps(copy)).doesNotContain("metafactory");
+    }
+
+    private static List<String> methodsThatCall(Path file, Predicate<InvokeInstruction> callee) throws Exception {
+        return ClassFile.of().parse(file).methods().stream()
+                .filter(method -> method.code()
+                        .orElseThrow()
+                        .elementStream()
+                        .anyMatch(element -> element instanceof InvokeInstruction call && callee.test(call)))
+                .map(method -> method.methodName().stringValue())
+                .toList();
     }
 
     /** Returns the copy's class file. */

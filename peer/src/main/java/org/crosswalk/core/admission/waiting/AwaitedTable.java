@@ -1,6 +1,5 @@
 package org.crosswalk.core.admission.waiting;
 
-import java.util.List;
 import java.util.stream.Stream;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.delivery.Pages;
