@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -194,6 +195,22 @@ class RunningPeerTest {
             states.add(north.status().state());
         }
         assertThat(states.stream().distinct()).containsExactly("recovering", "ready");
+    }
+
+    /** {@code up} gives no extra time to such a peer, but must to one that does not listen yet. */
+    @Test
+    void aPeerThatRefusesTheTokenIsToldFromOneThatIsNotThere(@TempDir Path copy) throws Exception {
+        Path secrets = Files.createDirectories(copy.resolve("secrets/north"));
+        Files.copy(folder.resolve("secrets/north/ca.crt"), secrets.resolve("ca.crt"));
+        Files.writeString(secrets.resolve("token"), "outdated");
+        PeerClient outdated = PeerClient.of(copy, network.peer("north"));
+
+        assertThat(north.refusesToken()).isFalse();
+        assertThat(outdated.answers()).isFalse();
+        assertThat(outdated.refusesToken()).isTrue();
+
+        peers.remove("north").close();
+        assertThat(outdated.refusesToken()).isFalse();
     }
 
     @Test
