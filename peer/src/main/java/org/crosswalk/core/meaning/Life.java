@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
@@ -74,6 +75,15 @@ public final class Life {
         return statements.stream()
                 .map(support -> support.claim().support().age())
                 .reduce(Tau.NONE, Tau::max);
+    }
+
+    /** When it got its present name. An own row with an id does so under the key that it has. */
+    Tau lastNamed(Rel rel) {
+        Stream<Cell> typed = marks.stream().filter(mark -> rel.isName(mark.column())).map(Mark::cell);
+        Stream<Cell> corrected = patches.stream()
+                .flatMap(patch -> IntStream.range(0, rel.width).filter(rel::isName).mapToObj(patch::cell))
+                .filter(name -> name != null && name.isCorrection());
+        return Stream.concat(typed, corrected).map(Cell::age).reduce(since, Tau::max);
     }
 
     /** Whether whatever supports it beside own inserts is only gathered. */
