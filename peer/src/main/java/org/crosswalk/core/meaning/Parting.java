@@ -74,7 +74,7 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
             edits.statements = State.minus(
                     inputs,
                     input -> !input.claim().exists() || !input.claim().birth().equals(entry));
-            Map<Integer, Value> key = rel.isParent && rel.naming == null ? CorrectedKey.of(rel, edits) : Map.of();
+            Map<Integer, Value> key = rel.isParent ? CorrectedKey.in(rel.naming != null ? rel.naming : rel.key, rel, edits) : Map.of();
             if (key.isEmpty()) {
                 return List.of(entries);
             }

@@ -198,14 +198,17 @@ final class Referents {
         if (lives.isEmpty() || leadsToIt(parents.access(reference.parentColumns()), reference, written)) {
             return null;
         }
+        if (stayer(parents, written.getFirst()) instanceof Image.Piece stayer) {
+            return tables.ghost(parents, stayer);
+        }
         List<Image.Piece> merged = lives.stream()
                 .filter(piece -> births.size() > 1 && piece.life().births.hasAll(births))
                 .toList();
-        Image.Piece last = latest(merged.isEmpty() ? lives.stream() : merged.stream(), births);
+        Image.Piece last = latest(parents, merged.isEmpty() ? lives.stream() : merged.stream(), births);
         if (!last.life().isLive()) {
             // Of several rows that were one, the last to leave has taken the children along.
             Claim heir = last.life().statements.getFirst().claim();
-            last = latest(Stream.concat(Stream.of(last), lives(parents, heir.birth())), Stamps.of(heir.birth()));
+            last = latest(parents, Stream.concat(Stream.of(last), lives(parents, heir.birth())), Stamps.of(heir.birth()));
         }
         if (!last.life().isLive() && Sameness.hasMovedOn(tables.world, parents, last.life())) {
             // Another peer has entered it anew, with the children that it saw.
@@ -227,6 +230,16 @@ final class Referents {
                                 .allMatch(witness -> witness.statement().isOf(births))
                 ? merged
                 : tables.ghost(parents, piece);
+    }
+
+    /** Of several entries with ids that a reference was written for, one that has kept its name; or null. Their code leads to the other while that leaves. */
+    private Image.@Nullable Piece stayer(Rel parents, Cell written) {
+        return written.parent().stream()
+                .filter(_ -> parents.naming != null && written.parent().size() > 1)
+                .flatMap(new Names(tables, parents)::withBirth)
+                .filter(entry -> entry.life().lastNamed(parents).isBefore(written.age()))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Whether the reference leads to a row that has taken this one's place and its UNIQUE values, as another peer's new id for it does. */
@@ -276,11 +289,11 @@ final class Referents {
         return lives.stream();
     }
 
-    private static Image.Piece latest(Stream<Image.Piece> lives, Stamps births) {
+    private static Image.Piece latest(Rel parents, Stream<Image.Piece> lives, Stamps births) {
         return lives.max(Comparator.comparing((Image.Piece piece) -> piece.life().left)
                         .thenComparing(
                                 piece -> piece.life().statements.stream().anyMatch(support -> support.isOf(births)))
-                        .thenComparing(piece -> piece.life().since)
+                        .thenComparing(piece -> piece.life().lastNamed(parents))
                         .thenComparingInt(piece -> piece.key().hashCode()))
                 .orElseThrow();
     }
