@@ -484,7 +484,8 @@ final class OwnEvents {
                         || (isOwn && draft.goesWithAParentThatLeaves)
                         || (isOwn && rel.naming() != null && !draft.hasTyped(rel.naming())));
         Cell old = base.cells().get(column).stream()
-                .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
+                .filter(cell ->
+                        !takesOnlyOwn || (cell.route().size() == 1 && !(cell.isCorrection() && draft.leavesOthers())))
                 .filter(cell -> !isOwn || !isRepeatedFromAParent(draft, cell))
                 .filter(cell -> !isOwn || !cell.hasComeHome() || isNumberFromAfar(rel, column, cell))
                 .findFirst()
@@ -611,7 +612,9 @@ final class OwnEvents {
         return rows.get(rel, seen.key()).state().live(rel) instanceof Life present
                         && !present.births().has(seen.life().birth())
                         && seen.life().births().has(present.birth())
-                        && seen.life().statements().stream().noneMatch(support -> support.isOwn() && !support.claim().homes().isEmpty())
+                        && seen.life().statements().stream()
+                                .noneMatch(support -> support.isOwn()
+                                        && !support.claim().homes().isEmpty())
                 ? present.birth()
                 : seen.life().ownBirth();
     }

@@ -89,8 +89,11 @@ final class UndoneNumbers {
                                 && !cell.needs().any(edit -> edit.origin() != home));
     }
 
+    /** A row that another peer has entered too still answers to the birth of an entry that has left it. */
     private Stream<RowNumber> numbersOf(Renumbering row, World world) {
-        return rowsOf(row.change, new Tables(plan, world)).map(RowNumber::of);
+        return rowsOf(row.change, new Tables(plan, world))
+                .filter(now -> now.isGathered() || now.births().has(row.change.body.birth()))
+                .map(RowNumber::of);
     }
 
     private static void require(boolean holds, Renumbering row, String why) {

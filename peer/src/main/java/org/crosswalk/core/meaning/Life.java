@@ -79,9 +79,11 @@ public final class Life {
 
     /** When it got its present name. An own row with an id does so under the key that it has. */
     Tau lastNamed(Rel rel) {
-        Stream<Cell> typed = marks.stream().filter(mark -> rel.isName(mark.column())).map(Mark::cell);
+        Stream<Cell> typed =
+                marks.stream().filter(mark -> rel.isName(mark.column())).map(Mark::cell);
         Stream<Cell> corrected = patches.stream()
-                .flatMap(patch -> IntStream.range(0, rel.width).filter(rel::isName).mapToObj(patch::cell))
+                .flatMap(patch ->
+                        IntStream.range(0, rel.width).filter(rel::isName).mapToObj(patch::cell))
                 .filter(name -> name != null && name.isCorrection());
         return Stream.concat(typed, corrected).map(Cell::age).reduce(since, Tau::max);
     }

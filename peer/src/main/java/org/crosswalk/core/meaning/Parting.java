@@ -34,6 +34,9 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                 Stamps returning =
                         back.only(birth -> row.isEntered() && birth.origin() != row.birth.origin() && isEntry(birth));
                 parted.add(row.only(row.births.only(birth -> !returning.has(birth)), Stamps.of(row.birth)));
+                if (returning.size() > 0 && !row.isLive()) {
+                    parted.add(row.only(returning, returning));
+                }
             } else if (staying.size() == 0
                     && rel.naming != null
                     && entries.size() < row.entries().size()
@@ -74,7 +77,8 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
             edits.statements = State.minus(
                     inputs,
                     input -> !input.claim().exists() || !input.claim().birth().equals(entry));
-            Map<Integer, Value> key = rel.isParent ? CorrectedKey.in(rel.naming != null ? rel.naming : rel.key, rel, edits) : Map.of();
+            Map<Integer, Value> key =
+                    rel.isParent ? CorrectedKey.in(rel.naming != null ? rel.naming : rel.key, rel, edits) : Map.of();
             if (key.isEmpty()) {
                 return List.of(entries);
             }

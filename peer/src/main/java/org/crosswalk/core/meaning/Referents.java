@@ -208,7 +208,8 @@ final class Referents {
         if (!last.life().isLive()) {
             // Of several rows that were one, the last to leave has taken the children along.
             Claim heir = last.life().statements.getFirst().claim();
-            last = latest(parents, Stream.concat(Stream.of(last), lives(parents, heir.birth())), Stamps.of(heir.birth()));
+            last = latest(
+                    parents, Stream.concat(Stream.of(last), lives(parents, heir.birth())), Stamps.of(heir.birth()));
         }
         if (!last.life().isLive() && Sameness.hasMovedOn(tables.world, parents, last.life())) {
             // Another peer has entered it anew, with the children that it saw.
@@ -237,7 +238,8 @@ final class Referents {
         return written.parent().stream()
                 .filter(_ -> parents.naming != null && written.parent().size() > 1)
                 .flatMap(new Names(tables, parents)::withBirth)
-                .filter(entry -> entry.life().lastNamed(parents).isBefore(written.age()))
+                .filter(entry -> !entry.life().isMoved()
+                        && entry.life().lastNamed(parents).equals(entry.life().since))
                 .findFirst()
                 .orElse(null);
     }
