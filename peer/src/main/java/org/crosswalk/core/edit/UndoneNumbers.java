@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
@@ -80,13 +81,14 @@ final class UndoneNumbers {
 
     /** Once its home has given it a new id, a row only needs a host's correction. */
     private static boolean hasItsHomesNumber(Image row) {
-        int home = row.life().birth().origin();
+        IntPredicate isHome =
+                peer -> peer == row.life().birth().origin() || row.births().any(birth -> birth.origin() == peer);
         return row.isShared()
                 || Arrays.stream(RowNumber.columns(row.rel()))
                         .mapToObj(row::winner)
                         .allMatch(cell -> !cell.isCorrection()
-                                && cell.author().origin() == home
-                                && !cell.needs().any(edit -> edit.origin() != home));
+                                && isHome.test(cell.author().origin())
+                                && !cell.needs().any(edit -> !isHome.test(edit.origin())));
     }
 
     /** A row that another peer has entered too still answers to the birth of an entry that has left it. */

@@ -269,7 +269,7 @@ final class Merge {
 
     /** Likewise if the source has not followed it. What the name needs says when it was given. */
     private static boolean wasRenamedSince(Mark name, List<Image.Piece> parts, List<Image.Witness> witnesses) {
-        return parts.size() > 1
+        return (parts.size() > 1 || parts.getFirst().life().arrivals.size() > 0)
                 && name.cell().isCorrection()
                 && witnesses.stream()
                         .allMatch(now -> !now.statement().isOwn()

@@ -211,7 +211,8 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                                         && !patch.is(Claim.LATE | Claim.FOLLOWS)
                                         && patch.birth().equals(entry)
                                         && patch.cell(column) instanceof Cell name
-                                        && isNewName(name))
+                                        && isNewName(name)
+                                        && !hasComeBackSince(entry, name.age()))
                         || marks.stream()
                                 .anyMatch(mark ->
                                         mark.column() == column && isNewName(mark.cell()) && isForIt.test(mark)));
@@ -225,16 +226,20 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
     private boolean isFor(Mark mark, Tau entry) {
         Tau first = came(mark.birth()).equals(Tau.NEVER) ? mark.birth().txn() : came(mark.birth());
         Tau saw = mark.cell().saw();
-        if (inputs.stream()
+        return !hasComeBackSince(entry, mark.stamp())
+                && (mark.birth().equals(entry)
+                        || saw.isNone()
+                        || (came(entry).isAtMost(saw) && first.isBefore(came(entry))));
+    }
+
+    /** Whether an entry has been given this key again after a correction. */
+    private boolean hasComeBackSince(Tau entry, Tau correction) {
+        return inputs.stream()
                 .map(Statement::claim)
                 .anyMatch(claim -> claim.exists()
                         && claim.birth().equals(entry)
                         && claim.is(Claim.MOVED)
-                        && claim.support().needs().last().isAfter(mark.stamp()))) {
-            // It has been given this key again since.
-            return false;
-        }
-        return mark.birth().equals(entry) || saw.isNone() || (came(entry).isAtMost(saw) && first.isBefore(came(entry)));
+                        && claim.support().needs().last().isAfter(correction));
     }
 
     /** When an entry got this key, or never if it has left. */
