@@ -129,7 +129,7 @@ final class Comparison {
                 && acts.stream().anyMatch(act -> act.verb() == Act.Verb.RENAME);
     }
 
-    /** Likewise. */
+    /** Likewise. It lets the undo of any number be refused, and leaves it to the ledger to require the plain ones. */
     private boolean isToBeTypedBack(Outcome outcome, Undoable undone) {
         return refusesAPassedNumber(outcome, undone.acts)
                 || (Renumberings.says(outcome, Renumberings.TYPE_BACK)

@@ -165,6 +165,11 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
         return null;
     }
 
+    /** Whether another peer's transaction has left nothing but the echo of an own update. */
+    private boolean leavesALaterEcho(Event event, Cell said) {
+        return visibility.isRemote(event.txn) && !visibility.isRemote(said.author()) && isOnlyEcho(said, said.author());
+    }
+
     /** It has stopped giving it for another reason than the update. */
     private boolean isTakenBack(Cell given, long source, Gap gap) {
         return List.copyOf(gap.edited.events).stream()
@@ -172,7 +177,7 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
                         && event.kind == State.CHANGE
                         && event.txn.isAfter(gap.update)
                         && event.body.cell(gap.column) instanceof Cell said
-                        && isOnlyEcho(said, gap.update)
+                        && (isOnlyEcho(said, gap.update) || leavesALaterEcho(event, said))
                         && visibility.shows(event)
                         && visibility.stateBefore(gap.edited, event.tau).statementOf(source) instanceof Statement last
                         && given.equals(last.claim().cell(gap.column)));

@@ -160,6 +160,9 @@ final class OwnEvents {
                         stamp,
                         plan.bindings.place(Binding.OFFER),
                         saw(shown.binding.offers(spelled)));
+                if (draft.base != null && draft.rel.naming() != null && !isDrawn) {
+                    fill = fill.referringTo(draft.base.births());
+                }
                 add(
                         plan.bindings,
                         Binding.keyOf(seen),
@@ -447,6 +450,7 @@ final class OwnEvents {
         Cell old = base.cells().get(column).stream()
                 .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
                 .filter(cell -> !isOwn || !cell.hasComeHome() || isNumberFromAfar(rel, column, cell))
+                .filter(cell -> !isOwn || rel.isName(column) || !cell.isReturnedFromAParent())
                 .findFirst()
                 .orElse(null);
         if (old == null || old.kind() == Cell.Kind.DEFAULT) {

@@ -19,7 +19,16 @@ import org.crosswalk.model.value.Tau;
  * again, and all peers on the way keep the undone one until then. A number that is typed back needs no such answer.
  */
 final class UndoneNumbers {
-    private record Renumbering(Change change, Image before, Image after) {}
+    private record Renumbering(Change change, Image before, Image after) {
+        boolean differs() {
+            return !RowNumber.of(before).equals(RowNumber.of(after));
+        }
+
+        /** Another peer may have given the same number just before. */
+        boolean isTyped() {
+            return Arrays.stream(RowNumber.columns(change.rel)).anyMatch(column -> change.body.cell(column) != null);
+        }
+    }
 
     private final Plan plan;
     private final Map<Rel, PeerCircles> peersByTable = new HashMap<>();
@@ -39,11 +48,12 @@ final class UndoneNumbers {
                         .limit(1)
                         .flatMap(was -> rowsOf(change, after).limit(1).map(is -> new Renumbering(change, was, is))))
                 .filter(row -> !row.before.isGathered())
-                .filter(row -> !RowNumber.of(row.before).equals(RowNumber.of(row.after)))
+                .filter(row -> row.differs() || row.isTyped())
                 .toList();
+        List<Renumbering> changed = all.stream().filter(Renumbering::differs).toList();
         Map<RowNumber, Image> formerOwners = new HashMap<>();
-        all.forEach(row -> formerOwners.put(RowNumber.of(row.before), row.before));
-        for (Renumbering row : all) {
+        changed.forEach(row -> formerOwners.put(RowNumber.of(row.before), row.before));
+        for (Renumbering row : changed) {
             RowNumber number = RowNumber.of(row.after);
             PeerCircles peers = peersByTable.computeIfAbsent(number.rel(), rel -> new PeerCircles(plan, rel));
             Editor.require(

@@ -130,6 +130,11 @@ public record Cell(
         return isCorrection() && route.isReturned;
     }
 
+    /** Whether a peer with a table of parents has filled it in on a child. It is that parent's to take back. */
+    public boolean isReturnedFromAParent() {
+        return route.isReturned && route.recentSize() < route.size();
+    }
+
     /** It ends this correction wherever it has gone from here. By another way it may well stand. */
     Cell tombstone() {
         return bare(Value.NULL, age, route.flagged(false, false));

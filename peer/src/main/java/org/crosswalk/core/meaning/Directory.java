@@ -41,6 +41,9 @@ final class Directory {
                 findHolder(id, state);
             }
         }
+        if (rel.isBindings) {
+            StrayFills.speak(speaker);
+        }
         if (plan.owners.contains(rel) && Unknown.canBeBound(spelled)) {
             reportLostFills(row);
         } else if (rel.isBindings

@@ -136,6 +136,8 @@ final class Merge {
             if (cells.get(i) instanceof Cell tombstone && tombstone.isTombstone()) {
                 cells.removeIf(cell ->
                         cell.age().equals(tombstone.age()) && cell.route().covers(tombstone.route()));
+                // Only a placeholder's fills have no support. See StrayFills.
+                typed.removeIf(fill -> witnesses.isEmpty() && fill.age().equals(tombstone.age()));
                 i = -1;
             }
         }

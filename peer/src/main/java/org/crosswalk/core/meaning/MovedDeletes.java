@@ -70,7 +70,8 @@ final class MovedDeletes {
                 item.erasures.isEmpty() ? List.<Life>of() : entries(rel, item).toList()) {
             if (deleteOf(item, ghost) instanceof Erasure delete
                     && ghost.entered().isSome()
-                    && !ghost.isHidden
+                    // A slower route may still give it under this key.
+                    && (!ghost.isHidden || rel.hasOneRowForABirth)
                     && item.txn.equals(speaker.txn)) {
                 List<Image.Piece> heirs =
                         State.minus(heirs(speaker, ghost), heir -> hasLeftADeletedParent(speaker, heir, delete));
