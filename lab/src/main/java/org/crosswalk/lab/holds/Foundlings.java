@@ -13,6 +13,8 @@ import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Mark;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Stamps;
+import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.lab.sequential.Snapshot;
 import org.crosswalk.lab.sim.Constraints;
 import org.crosswalk.model.network.Table;
@@ -122,7 +124,6 @@ record Foundlings(Reading reading) {
                 || births(next).anyMatch(births::has)) {
             return Optional.empty();
         }
-        Tau came = next.life().since().txn();
         return reading.whole().transactions().stream()
                 .filter(txn -> txn.isAtMost(taken))
                 .sorted()
@@ -131,8 +132,11 @@ record Foundlings(Reading reading) {
                 .reduce((_, later) -> later)
                 .filter(last -> isEntered(last)
                         && find(last, reading.whole().now()).isEmpty()
-                        && (find(last, after(came)).isPresent()
-                                || find(last, reading.whole().before(came)).isEmpty())
+                        && next.parts().stream()
+                                .map(part -> part.life().since().txn())
+                                .allMatch(came -> find(last, after(came)).isPresent()
+                                        || find(last, reading.whole().before(came))
+                                                .isEmpty())
                         && reading
                                 .whole()
                                 .now()
@@ -211,7 +215,7 @@ record Foundlings(Reading reading) {
                         .isPresent()) {
             return true;
         }
-        return isEntered(meant) == isEntered(parent)
+        return (isEntered(meant) == isEntered(parent) || (meant.isGathered() && parent.isGathered()))
                 && !left.isHidden()
                 && !isReplacedAtOnce(left, newcomer)
                 && isReused(left, newcomer)
@@ -244,10 +248,13 @@ record Foundlings(Reading reading) {
                                 .anyMatch(edit -> edit.origin() == later.root().origin()));
     }
 
-    /** By a duplicate, or by a transaction that keeps its children. Entries that have joined it since do not count. */
+    /** By a duplicate, or by a transaction that keeps its children. Entries that have joined it since do not count. A gathered row is not kept by taking away all that it was made from. */
     private static boolean isReplacedAtOnce(Life left, Image next) {
         Claim entry = next.life().statements().getFirst().claim();
         return left.left().equals(next.life().since())
+                && !(next.isGathered()
+                        && left.statements().stream().noneMatch(Statement::isEntry)
+                        && left.births().size() < State.MOST_MEMBERS)
                 && (entry.is(Claim.MOVED) || !entry.support().value().equals(Claim.NEWCOMER));
     }
 

@@ -128,13 +128,15 @@ final class FormerKeys {
                         key,
                         List.of(new Value.Int(rel.index), Value.NULL),
                         0,
-                        speaker.source(Derivation.mix(mark.stamp().hash() + mark.column(), key.hashCode())),
+                        speaker.source(Derivation.mix(
+                                mark.stamp().hash() + mark.column(),
+                                mark.birth().hash() + key.hashCode())),
                         new Mark(mark.birth(), mark.column(), number).asClaim(rel.width, Tau.NONE))));
     }
 
     /** Whether the row is stored here since before the correction, and was not given that here. */
     private static boolean lacks(Life life, Mark mark) {
-        return (life.isLive() || life.isRekeyed)
+        return (life.isLive() || life.isRekeyed || life.left.equals(mark.cell().age()))
                 && life.marks.stream()
                         .noneMatch(typed -> typed.column() == mark.column()
                                 && typed.cell().age().isAtLeast(mark.cell().age()))

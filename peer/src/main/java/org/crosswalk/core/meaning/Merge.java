@@ -91,6 +91,9 @@ final class Merge {
                 if (!isRestated(witness, column, said) && !isCleared(column, said.age(), parts)) {
                     typed.add(said);
                 }
+            } else if (witness.statement().isOwnUnderACorrectedKey() && isOwnNull(said)) {
+                typed.add(said.before(null));
+                hear(rel, said.next(), cells);
             } else if (said.saw().isNone() || !onlyNamesAnEntry(rel, witness, witnesses, column)) {
                 hear(rel, said, cells);
             }
@@ -170,6 +173,11 @@ final class Merge {
             }
         }
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
+    }
+
+    /** It goes on hiding the values of other entries that have come to the same key. */
+    private static boolean isOwnNull(Cell cell) {
+        return cell.kind() == Cell.Kind.NULL && !cell.isInsert() && cell.route().size() == 1;
     }
 
     /** A source enters a child anew when one of its parents gets a number. That repeats the parent which a move here had replaced, and is no news. */
