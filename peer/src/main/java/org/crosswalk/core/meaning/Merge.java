@@ -117,6 +117,15 @@ final class Merge {
                         && !countsLate(said, part, parts, isOwn && !isSaidAgain(said, part, column))) {
                     said = said.next();
                 }
+                if (said != null
+                        && p > 0
+                        && !isOwn
+                        && said.isReturnedFromAParent()
+                        && !part.life().isLive()
+                        && Sameness.haveOtherParents(parts.getFirst().life(), part.life())) {
+                    // A child that has been moved brings nothing of its former parent to the next.
+                    continue;
+                }
                 boolean isOutdated = said != null
                         && rel.isName(column)
                         && wasRenamedSince(new Mark(patch.birth(), column, said), parts, witnesses);

@@ -73,13 +73,20 @@ final class MovedDeletes {
                     // A slower route may still give it under this key.
                     && (!ghost.isHidden || rel.hasOneRowForABirth)
                     && item.txn.equals(speaker.txn)) {
-                List<Image.Piece> heirs =
-                        State.minus(heirs(speaker, ghost), heir -> hasLeftADeletedParent(speaker, heir, delete));
+                List<Image.Piece> heirs = State.minus(
+                        heirs(speaker, ghost),
+                        heir -> hasMetBefore(heir, delete, speaker.txn)
+                                || hasLeftADeletedParent(speaker, heir, delete));
                 if (rel.hasOneRowForABirth || !delete.isOwn() || isAlone(heirs, ghost, speaker.txn)) {
                     heirs.forEach(heir -> speaker.erase(event(speaker, item, heir, delete)));
                 }
             }
         }
+    }
+
+    /** What became of the two was decided then, and another edit of this item does not open that again. */
+    private static boolean hasMetBefore(Image.Piece heir, Erasure delete, Tau txn) {
+        return heir.life().since.isBefore(txn) && delete.stamp().isBefore(txn);
     }
 
     private static List<Image.Piece> heirs(Speaker speaker, Life ghost) {
