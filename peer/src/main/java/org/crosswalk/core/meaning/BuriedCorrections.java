@@ -1,0 +1,36 @@
+package org.crosswalk.core.meaning;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A home's new number ends all copies under the old one, as a delete does, also a copy whose sender is away. The corrections that this copy has brought
+ * stay as a patch, and so follow the row, until their sender next speaks of it.
+ */
+final class BuriedCorrections {
+    private BuriedCorrections() {}
+
+    /** Null if the copy has brought none. */
+    static @Nullable Statement of(Rel rel, Statement copy) {
+        Cell[] cells = new Cell[rel.width];
+        for (int column = 0; column < cells.length && copy.members().size() == 0; column++) {
+            if (copy.claim().cell(column) instanceof Cell cell
+                    && cell.isCorrection()
+                    && cell.kind() == Cell.Kind.ENTERED
+                    && !cell.route().isCopy
+                    && rel.keyPlace[column] < 0
+                    && !rel.isName(column)
+                    && !rel.isReference[column]) {
+                cells[column] = cell.before(null);
+            }
+        }
+        return Arrays.stream(cells).allMatch(Objects::isNull)
+                ? null
+                : Statement.of(copy.source(), Claim.patch(copy.claim().birth(), Claim.DISPLACED, cells));
+    }
+
+    static boolean are(Statement input) {
+        return !input.claim().exists() && input.claim().is(Claim.DISPLACED);
+    }
+}
