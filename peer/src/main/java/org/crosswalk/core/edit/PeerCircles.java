@@ -1,9 +1,12 @@
 package org.crosswalk.core.edit;
 
+import com.google.common.collect.Sets;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.model.network.Mapping;
@@ -13,12 +16,17 @@ final class PeerCircles {
     private final Plan plan;
     private final Rel rel;
     private final MutableGraph<String> links = GraphBuilder.directed().build();
+    /** They give such rows, whether or not they get any. */
+    private final Set<String> sources = new HashSet<>();
 
     PeerCircles(Plan plan, Rel rel) {
         this.plan = plan;
         this.rel = rel;
         links.addNode(plan.peerName(plan.self));
         for (Mapping mapping : plan.network.mappings()) {
+            if (getsRows(mapping.target(), mapping.head())) {
+                sources.add(mapping.source());
+            }
             if (!mapping.source().equals(mapping.target())
                     && getsRows(mapping.source(), mapping.body())
                     && getsRows(mapping.target(), mapping.head())) {
@@ -35,7 +43,7 @@ final class PeerCircles {
     }
 
     boolean areAPair() {
-        return links.nodes().size() <= 2;
+        return Sets.union(links.nodes(), sources).size() <= 2;
     }
 
     boolean goBeyondARelay() {

@@ -136,7 +136,7 @@ final class KeptGuards {
                 && row.stateAt(gone.previous()).live(row.rel) instanceof Life life
                 && life.statements().getFirst().claim() instanceof Claim last
                 && last.birth().isSome()
-                && !hasGotAnOwnNumber(row, last, gone)
+                && !hasOnlyGotANumber(row, last, gone)
                 && !KeptGuard.hasFollowed(
                         new Tables(core.plan, core.rows.present().before(endOf(gone))), row.rel, row.key, last)) {
             Claim kept = KeptGuard.of(row.rel, last);
@@ -146,9 +146,9 @@ final class KeptGuards {
         return List.of();
     }
 
-    /** A copy on a slow route has then only heard late of what this peer has done itself, and its row goes on under another key. */
-    private boolean hasGotAnOwnNumber(Row row, Claim last, Tau gone) {
-        return gone.origin() == core.plan.self
+    /** Whether its row goes on under another key, by a new number or by what this peer has done itself. That is no end of a visit. */
+    private boolean hasOnlyGotANumber(Row row, Claim last, Tau gone) {
+        return (gone.origin() == core.plan.self || row.rel.isParent)
                 && !row.rel.isGuardOnACycle
                 && new Tables(core.plan, core.rows.present().before(endOf(gone)))
                         .liveKeysOf(row.rel, row.key, last.birth())
