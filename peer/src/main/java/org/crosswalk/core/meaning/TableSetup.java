@@ -33,8 +33,8 @@ final class TableSetup {
         for (int c = 0; c < rel.width; c++) {
             rel.isReference[c] = Rule.isReference(rel.table, c);
             rel.mayBeUnknown[c] = plan.atlas.mayBeUnknown(rel.id, c);
-            rel.isRead[c] = rel.mayBeUnknown[c] || isBesideAPlaceholder(rel, c);
-            rel.speaksHere |= rel.mayBeUnknown[c];
+            rel.isRead[c] = rel.mayBeUnknown[c] || isBesideAPlaceholder(rel, c) || mayBeKeptOut(rel, c);
+            rel.speaksHere |= rel.mayBeUnknown[c] || mayBeKeptOut(rel, c);
             if (rel.mayBeUnknown[c] && rel.keyPlace[c] >= 0 && !rel.isReference[c]) {
                 plan.byIds.add(rel.access(List.of(c)));
                 plan.byIds.getLast().isWatched = true;
@@ -111,6 +111,11 @@ final class TableSetup {
     private static boolean isBesideAPlaceholder(Rel rel, int column) {
         return rel.table.foreignKeys().stream()
                 .anyMatch(key -> key.columns().size() > 1 && key.columns().contains(column));
+    }
+
+    /** A placeholder stands in for a distrusted reference, and has a parent until it is typed over. */
+    private static boolean mayBeKeptOut(Rel rel, int column) {
+        return rel.isReference[column] && rel.keyPlace[column] < 0 && rel.trust.distrustsAnybody();
     }
 
     /** Once all tables are described. */

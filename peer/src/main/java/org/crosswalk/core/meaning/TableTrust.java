@@ -40,6 +40,10 @@ final class TableTrust {
                 : author.isNone() ? Integer.MIN_VALUE : author.origin() < ranks.length ? ranks[author.origin()] : 0;
     }
 
+    boolean distrustsAnybody() {
+        return !distrusted.equals(Taint.NONE);
+    }
+
     boolean trusts(Cell cell) {
         return !cell.taint().meets(distrusted);
     }
