@@ -106,8 +106,9 @@ final class Drafts {
 
     /** By column: the births of the row that a reference leads to. */
     Stamps[] parentsOf(Draft child) {
-        Stamps[] parents = new Stamps[child.rel.width];
+        Stamps[] parents = new Stamps[child.rel.width + 1];
         Arrays.fill(parents, Stamps.NONE);
+        parents[child.rel.width] = child.base == null ? parentOfSiblings(child) : Stamps.NONE;
         for (Reference reference : constraints.of(child.rel).parents()) {
             Stamps births = canFollow(reference)
                     ? birthsOf(reference.parent(), reference.child().of(child.values))

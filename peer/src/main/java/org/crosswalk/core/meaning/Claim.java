@@ -288,7 +288,7 @@ public record Claim(
         return new Claim(birth, support, homes, latest, depth, flags, member, others);
     }
 
-    /** With the births of the rows that its references are written for, by column. */
+    /** With the births of the rows that its references are written for, by column. A last entry may have those of a flat exam's student. */
     public Claim referringTo(Rel rel, Stamps[] parents) {
         Cell[] noted = cells.clone();
         for (int c = 0; c < noted.length; c++) {
@@ -298,6 +298,9 @@ public record Claim(
         }
         List<Stamps> ofKey =
                 Arrays.stream(rel.key).mapToObj(column -> parents[column]).toList();
+        if (parents.length > rel.width && parents[rel.width].size() > 0) {
+            ofKey = State.plus(ofKey, parents[rel.width]);
+        }
         Cell exists = support != null && ofKey.stream().anyMatch(parent -> parent.size() > 0)
                 ? support.referringTo(ofKey)
                 : support;

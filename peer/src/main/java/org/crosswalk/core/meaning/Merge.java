@@ -89,7 +89,8 @@ final class Merge {
                 if (!isRestated(witness, column, said) && !isCleared(column, said.age(), parts)) {
                     typed.add(said);
                 }
-            } else if (said.saw().isNone() || !onlyNamesAnEntry(rel, witness, witnesses, column)) {
+            } else if ((said.saw().isNone() || !onlyNamesAnEntry(rel, witness, witnesses, column))
+                    && !(said.isInsert() && witness.statement().isOfAFormerOwner(rel, witnesses))) {
                 hear(rel, said, cells);
             }
         }

@@ -1,6 +1,8 @@
 package org.crosswalk.core.meaning;
 
+import java.util.List;
 import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -45,17 +47,18 @@ final class Repeatable {
                     ? support.age().ageless()
                     : support.age();
             support = new Cell(
-                    Value.NULL,
-                    support.kind(),
-                    support.verb(),
-                    age,
-                    age,
-                    Stamps.of(age),
-                    Stamps.NONE,
-                    support.taint(),
-                    support.route(),
-                    Tau.NONE,
-                    null);
+                            Value.NULL,
+                            support.kind(),
+                            support.verb(),
+                            age,
+                            age,
+                            Stamps.of(age),
+                            Stamps.NONE,
+                            support.taint(),
+                            support.route(),
+                            Tau.NONE,
+                            null)
+                    .having(meant());
         }
         return !isDated
                 ? claim.withCells(cells)
@@ -68,5 +71,18 @@ final class Repeatable {
                         claim.flags(),
                         member,
                         cells);
+    }
+
+    /** The row that a flat exam was entered for, if that is the one which it states here. All exams of hers note the same. */
+    private Stamps meant() {
+        Rel rel = derivation.row(target.anchor).rel();
+        List<Stamps> parents = witness.claim().support().parents();
+        return parents.size() > rel.key.length
+                        && witness.statement().isOwn()
+                        && !target.isBare
+                        && target.key.stream()
+                                .allMatch(slot -> new Spot(target.anchor, rel.key[0]).equals(target.spots[slot]))
+                ? parents.getLast()
+                : Stamps.NONE;
     }
 }

@@ -1,6 +1,7 @@
 package org.crosswalk.core.meaning;
 
 import java.util.Comparator;
+import java.util.List;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
@@ -71,6 +72,25 @@ public record Statement(long source, Claim said, Claim claim, Stamps members) {
                 && rel.naming != null
                 && claim.cell(rel.naming[0]) instanceof Cell name
                 && name.saw().equals(other.claim.birth());
+    }
+
+    /**
+     * Whether it is gathered from exams that were entered for an earlier owner of the row's number, and so says nothing of this one. Another
+     * campus's entry that has always had the number is the same student.
+     */
+    boolean isOfAFormerOwner(Rel rel, List<Image.Witness> row) {
+        Stamps meant = said.support().seen();
+        return meant.size() > 0
+                && members.size() > 0
+                && row.stream().noneMatch(other -> meant.any(other.part().life().births::has))
+                && row.stream()
+                        .anyMatch(other -> other.statement().isEntry()
+                                && (meant.any(birth -> birth.origin()
+                                                == other.claim().birth().origin())
+                                        || other.part().life().isMoved()
+                                        || (rel.naming != null
+                                                && other.part().life().marks.stream()
+                                                        .anyMatch(mark -> rel.isName(mark.column())))));
     }
 
     public boolean isOwn() {
