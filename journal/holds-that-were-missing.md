@@ -52,7 +52,7 @@ A row knows only its first 16 exams. If those have gone, a new title on all othe
 **The price:** a relay's copy does not say how popular it is, so beyond a relay that title is held where an own exam refers to the course.
 
 **Without a value that differs, the two stories are the same edits.** In one, Ada's only exam is deleted or moved, and her next exam is entered. In the other, the next exam is Bo's. Every log, row and message is equal in both.
-Promise 2 demands of the first that the hold lifts "when the parent arrives", and rows with one key are one row. So the second must end alike. Where the inputs do differ, because her exams begin a new student as they leave, it is held with or without a value.
+Promise 2 demands of the first that the hold lifts "when the parent arrives", and rows with one key are one row. So the second must end alike. A value that differs but is not mapped may not leave its campus, by promise 1. Where the inputs do differ, because her exams begin a new student as they leave, it is held with or without a value.
 
 ## A student who has gone under another number
 
@@ -72,6 +72,22 @@ She has not if any part of the newcomer came as she left. The oracle needed the 
 The oracle had a fault of its own in 910589. It took an own replacement that keeps its exams for a newcomer, once another campus's entry had joined the row. The whole seed now runs into the limit of work before it ends, and its shrunk case passes.
 
 If the host gives the number before the visit ends, and home never hears of it, the next student under that number is still taken for her. We played that, and it is left.
+
+## A held exam that renamed the next owner
+
+A flat campus enters an exam for Ada, unaware that her number is Bo's by now. Home holds it. But mappings read held transactions, and the exam states its student's name, so every campus beyond home showed Bo as Ada. We had known that only of the flat campus itself.
+
+| option | what came of it |
+|---|---|
+| Let the exam follow her, by a note in its key | Tried for minutes. It did not follow, and would not serve a deleted Ada |
+| Drop the name where Ada has left a ghost under that key | Right for natural keys. With ids the gathered statement and the entry are under two keys |
+| **What the exam states of its student notes whom its siblings named, and counts only for her** (`Statement.isOfAFormerOwner`) | Chosen. All her exams note the same, so they are still counted as one claim |
+
+Of 40 generated stories 24 failed before, and 4 do now: where the newcomer is entered after the exam, home sends his name back onto that exam. To stop that, a mapping would have to know what is held. A student who is entered again as she was must still pass her new names on.
+
+## A distrusted reference
+
+Seed 820023 differed from the sequential run by a placeholder parent. A value that a distrusted peer has converted gives way to a placeholder, in a column where none was expected. So the table had no speaker to give it a parent, and the exam was held; or it had one that slept through an own value. Such columns now count as read.
 
 ## Two starts in one round
 
