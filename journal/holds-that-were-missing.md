@@ -71,7 +71,8 @@ She has not if any part of the newcomer came as she left. The oracle needed the 
 
 The oracle had a fault of its own in 910589. It took an own replacement that keeps its exams for a newcomer, once another campus's entry had joined the row. The whole seed now runs into the limit of work before it ends, and its shrunk case passes.
 
-If the host gives the number before the visit ends, and home never hears of it, the next student under that number is still taken for her. We played that, and it is left.
+If the host gives the number before the visit ends, and home never hears of it, she did have the newcomer's number. But her home has entered the two under different numbers, which tells them apart (`PassedKeys.wasOnlyRenamedHere`).
+We had listed that for ids only. It went wrong with natural keys too, and in one transaction.
 
 ## A held exam that renamed the next owner
 

@@ -42,6 +42,9 @@ record Foundlings(Reading reading) {
         if (child.witnesses().stream().anyMatch(insert -> isKeptInAnother(parent, noted(child, insert, reference)))) {
             return true;
         }
+        if (child.witnesses().stream().anyMatch(insert -> isHomesNext(parent, noted(child, insert, reference)))) {
+            return true;
+        }
         Tau taken = since(parent, reference.parentColumns());
         if (find(parent, after(taken)).orElse(null) instanceof Image next
                 && child.witnesses().stream()
@@ -149,7 +152,52 @@ record Foundlings(Reading reading) {
                                 .anyMatch(column -> !rel.isReference[column]
                                         && last.values()[column].isReal()
                                         && next.values()[column].isReal()
-                                        && !last.values()[column].equals(next.values()[column])));
+                                        && (!last.values()[column].equals(next.values()[column])
+                                                || hasTwoNumbersAtHome(last, next))));
+    }
+
+    /** The one who was meant has gone, and her home had never given her this row's number. */
+    private boolean isHomesNext(Image parent, Stamps noted) {
+        return noted.size() > 0
+                && parent.parts().stream()
+                        .noneMatch(part ->
+                                part.life().isLive() && part.life().births().any(noted::has))
+                && reading.whole().transactions().stream()
+                        .sorted()
+                        .flatMap(txn -> after(txn).rows(parent.rel()).stream())
+                        .filter(row -> noted.has(row.life().birth()))
+                        .reduce((_, later) -> later)
+                        .filter(last -> hasTwoNumbersAtHome(last, parent)
+                                && reading
+                                        .shown()
+                                        .now()
+                                        .state(
+                                                last.rel(),
+                                                last.parts().getFirst().key())
+                                        .lives(last.rel())
+                                        .stream()
+                                        .anyMatch(life ->
+                                                life.birth().equals(last.life().birth())
+                                                        && !life.isLive()
+                                                        && !life.isHidden()))
+                        .isPresent();
+    }
+
+    /** One campus has entered both, and all that it has sent of the first has another number. */
+    private static boolean hasTwoNumbersAtHome(Image last, Image next) {
+        return last.life().birth().origin() == next.life().birth().origin()
+                && !last.isGathered()
+                && !next.isGathered()
+                && !next.support().is(Claim.MOVED)
+                && last.life().statements().stream()
+                        .allMatch(sent -> !sent.isOwn()
+                                && (last.rel().naming() instanceof int[] name
+                                        ? IntStream.of(name)
+                                                .anyMatch(column -> !last.rel().isReference[column]
+                                                        && sent.claim().cell(column) instanceof Cell number
+                                                        && number.value().isReal()
+                                                        && !number.value().equals(next.values()[column]))
+                                        : sent.claim().is(Claim.REKEYED)));
     }
 
     /** The child's author had entered the parent by then, under the name that it still has. It was one with the other until that left, and keeps its children. */

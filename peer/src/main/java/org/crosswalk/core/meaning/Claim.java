@@ -53,7 +53,7 @@ public record Claim(
     /** It is a {@link Deduction}. */
     static final int DEDUCED = 64;
     /** A derived row gives it under its {@link CorrectedKey}. Its first home is where that row is stored. */
-    static final int REKEYED = 128;
+    public static final int REKEYED = 128;
     /** As its receiver keeps it: its row has left this key to another. It counts only while no other support does. */
     static final int DISPLACED = 256;
     /** In an own delete: its author saw only the own row, so one that another peer has entered under that key stays. */
