@@ -94,7 +94,8 @@ final class Merge {
             } else if (witness.statement().isOwnUnderACorrectedKey() && isOwnNull(said)) {
                 typed.add(said.before(null));
                 hear(rel, said.next(), cells);
-            } else if (said.saw().isNone() || !onlyNamesAnEntry(rel, witness, witnesses, column)) {
+            } else if ((said.saw().isNone() || !onlyNamesAnEntry(rel, witness, witnesses, column))
+                    && !(said.isInsert() && witness.statement().isOfAFormerOwner(rel, witnesses))) {
                 hear(rel, said, cells);
             }
         }
