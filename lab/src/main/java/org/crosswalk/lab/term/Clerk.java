@@ -229,8 +229,14 @@ final class Clerk {
                 .toList();
     }
 
+    /** Where campuses have common courses, half of the others get their ids by being entered too. */
     private void giveId(Map.Entry<?, View.Row> row) {
         long id = roll.next();
+        if (registries.commonCourses() > 0 && row.getKey() instanceof String code && code.hashCode() % 2 == 0) {
+            insert("course", Map.of("code", new Value.Text(code)));
+            sent.about = code + " is entered";
+            return;
+        }
         update(row.getValue(), "id", new Value.Int(id));
         sent.about = row.getKey() + " is " + id;
         if (row.getKey() instanceof Long born) {
