@@ -35,8 +35,14 @@ record EndingVisit(Speaker speaker, Tables now, Image row) {
     /** A copy that this peer has kept may have outlasted the guard of its way home. Its ghost then goes on speaking as it did last. */
     static void speakForKeptCopies(Speaker speaker, Tables now, List<Given> claims) {
         for (Life life : now.world.sibling(speaker.rel, speaker.key).lives(speaker.rel)) {
-            if (!life.isLive() && !life.isRekeyed && life.statements.getFirst().claim().is(Claim.KEPT_COPY)) {
-                speak(speaker, now.before(life.left), now.ghost(speaker.rel, new Image.Piece(speaker.key, life)), claims);
+            if (!life.isLive()
+                    && !life.isRekeyed
+                    && life.statements.getFirst().claim().is(Claim.KEPT_COPY)) {
+                speak(
+                        speaker,
+                        now.before(life.left),
+                        now.ghost(speaker.rel, new Image.Piece(speaker.key, life)),
+                        claims);
             }
         }
     }

@@ -54,13 +54,20 @@ public final class RowsLetThrough {
     private void addStarts(Row speaker, Side side, Tau txn) {
         List<Saying> timeline = replay.sayings.since(speaker, side, txn);
         for (int i = 1; i < timeline.size(); i++) {
-            if (!timeline.get(i).tau().isOfSameTxn(txn)) {
+            if (!timeline.get(i).tau().isOfSameTxn(txn)
+                    && (withReaders || !isItsOwnNews(speaker, timeline.get(i).tau()))) {
                 addStart(speaker, side, timeline.get(i - 1), timeline.get(i), false);
                 if (withReaders && side == Side.REMOTE) {
                     addStart(speaker, side, timeline.get(i - 1), timeline.get(i), true);
                 }
             }
         }
+    }
+
+    /** What a row says because it has itself changed, as by a new name or its undo, no guard has let through. */
+    private static boolean isItsOwnNews(Row speaker, Tau said) {
+        return speaker.events.stream()
+                .anyMatch(event -> event.stands() && event.tau.isOfSameTxn(said) && event.tau.isAtMost(said));
     }
 
     private void addStart(Row speaker, Side side, Saying before, Saying saying, boolean isOfCorrections) {
