@@ -32,6 +32,13 @@ That price was too high for the commonest table, with a serial id, a number and 
 It is misled by an application that inserts a newcomer with both the id and the number of a deleted row. So it is by a reload without `TRUNCATE`, if `attach` wrote earlier commits into the copy after it, and lost the log before it got there. Both are as rare as a newcomer with the number and a text of his predecessor.
 Without ids the fourth pair above stands, and `attach` stops.
 
+## Any other value
+
+Both ways to mislead it were real, and a shared text is not rare: a faculty will do. So the rule above was taken away. A pair that no log has made is now in doubt if any shared value differs, unless its name has a reference. A reference that has followed its parent to a new id does not differ.
+The price is a stop after most lost slots and most reloads, with `--pair-by-names` as the way on. Eleven tests of other matters needed that answer. A trigger that notes deletes would spare the stop, and is still the next step if it proves too frequent.
+
+One pair is left. A newcomer with his predecessor's number and all her shared values leaves the same table as a reload of her does, or as no change at all. Every other campus would take the two for one row too, since rows with one key are one.
+
 ## A new name while detached
 
 Only the first two were built.

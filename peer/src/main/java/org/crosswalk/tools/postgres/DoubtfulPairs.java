@@ -49,16 +49,12 @@ final class DoubtfulPairs {
                 FROM unnest(a.old_values, a.new_values, b.new_values) u (old, by_name, by_id))))
             ORDER BY a.old_name""";
 
-    /** The rows that have kept their names and none of their texts, and those that have gone unlogged while others have come. */
+    /** The rows that have other values under their names, and those that have gone unlogged while others have come. */
     private static final String PERHAPS_REPLACED = """
-            SELECT %1$s, %2$s FROM %3$s p WHERE NOT by_trail AND CASE
-              WHEN t%4$d IS NULL THEN %7$b AND EXISTS (SELECT FROM %3$s other WHERE v%4$d IS NULL)
-              ELSE NOT (SELECT bool_or(old IS NOT DISTINCT FROM new) FROM unnest(ARRAY[%5$s]::text[], ARRAY[%6$s]::text[]) u (old, new) WHERE old <> '')
+            SELECT %1$s, %2$s FROM %3$s p WHERE NOT by_trail AND v%4$d IS NOT NULL AND CASE
+              WHEN t%4$d IS NULL THEN %5$b AND EXISTS (SELECT FROM %3$s other WHERE v%4$d IS NULL)
+              ELSE %6$b AND has_other_values
               END""";
-
-    /** A reload writes every row anew, so one that is older than the last write of the copy shows that there has been none. */
-    private static final String HAS_AN_OLD_ROW =
-            "SELECT EXISTS (SELECT FROM %s WHERE age(xmin) >= (SELECT min(age(xmin)) FROM %s))";
 
     private final Outbox outbox;
     private final Session session;
@@ -74,7 +70,10 @@ final class DoubtfulPairs {
     /** The columns that are neither key, name nor reference. */
     private final List<Integer> rest;
 
-    /** Those of them that have texts. None if the name has a reference, since the values of an exam tell nothing of whose it is. */
+    /** False if the name has a reference, since the values of an exam tell nothing of whose it is. */
+    private final boolean hasANameOfItsOwn;
+
+    /** Those of the rest that have texts, if it has a name of its own. */
     private final List<Integer> texts;
 
     /** Its rows have ids beside their names, and nothing is known to have given those anew. */
@@ -113,8 +112,9 @@ final class DoubtfulPairs {
         rest = shared.all().stream()
                 .filter(i -> !shared.key().contains(i) && !name.contains(i) && !references.contains(i))
                 .toList();
+        hasANameOfItsOwn = Collections.disjoint(name, references);
         texts = rest.stream()
-                .filter(i -> Collections.disjoint(name, references)
+                .filter(i -> hasANameOfItsOwn
                         && shared.table().columns().get(i).type().kind() == Type.Kind.TEXT)
                 .toList();
         KeyTrail.Certainty certainty = trail.certainty(shared.table().name());
@@ -176,19 +176,18 @@ final class DoubtfulPairs {
     }
 
     /**
-     * Without the log, a row that has none of its texts may be somebody else, unless a newcomer would have drawn another id. A delete and an
-     * insert mix nobody up, so they count only where the peer has something for the row that the database has not seen.
+     * Unless the log has paired it, a row with any other value may be somebody else: a newcomer can share a text with the row whose number he
+     * gets, and a reload can give him its id. A delete and an insert mix nobody up, so they count only where the peer has something for the row
+     * that the database has not seen.
      */
     private void findReplaced() throws SQLException, IOException {
-        boolean idsTell = keepsItsIds && isNotReloaded();
         try (ResultSet rows = session.open(PERHAPS_REPLACED.formatted(
                 each(shared.all(), i -> "v" + i),
                 each(shared.all(), i -> "t" + i),
                 pairs,
                 shared.key().getFirst(),
-                each(texts, i -> "v" + i + "::text"),
-                each(texts, i -> "t" + i + "::text"),
-                lacksTheLog))) {
+                lacksTheLog,
+                hasANameOfItsOwn))) {
             for (boolean hasMore = rows.next(); hasMore; ) {
                 List<RowChange> some = new ArrayList<>();
                 for (; hasMore && some.size() < Session.ROWS_A_FETCH; hasMore = rows.next()) {
@@ -202,27 +201,18 @@ final class DoubtfulPairs {
                     if (!Collections.disjoint(
                             leftToTheSteps, pair.with(null, pair.before()).newParents())) {
                         leftToTheSteps.add(pair.key());
-                    } else if (!(idsTell && pair.staysPut())
-                            && ((pair.isUpdate() && lacksTheLog) || unseen.contains(pair.key()))) {
+                    } else if (pair.isUpdate() || unseen.contains(pair.key())) {
                         List<Value> itsName = SharedTable.pick(Objects.requireNonNull(pair.before()), name);
                         String row = shared.table().describe(name, itsName);
                         doubt(
                                 pair.key(),
                                 pair.after() == null
                                         ? "has new rows, and lacks " + row + ", which has been edited elsewhere"
-                                        : "has none of the texts that " + row + " had");
+                                        : "has other values for " + row + ", which may be somebody else now");
                     }
                 }
             }
         }
-    }
-
-    /** Only a reload starts a sequence again. The shape has the tables' files, which a TRUNCATE replaces. */
-    private boolean isNotReloaded() throws SQLException {
-        return session.texts("SELECT shape FROM crosswalk.state")
-                        .contains(outbox.installation().shape().rows())
-                && session.texts(HAS_AN_OLD_ROW.formatted(shared.name(), shared.base()))
-                        .contains("t");
     }
 
     /** Those for which the peer has other values or other children than the bases. */

@@ -77,7 +77,10 @@ final class Pairing {
                         .toList();
     }
 
-    /** A relation with the rows that differ: v0, v1 and so on from the base, and t0, t1 from the other. Unless by_trail is true, only their values have paired or parted them. Null if there are none. */
+    /**
+     * A relation with the rows that differ: v0, v1 and so on from the base, and t0, t1 from the other. Unless by_trail is true, only their values have
+     * paired or parted them. A new key is not among what has_other_values tells of, nor is a reference that has followed its parent. Null if there are none.
+     */
     @Nullable
     String pairs(SharedTable shared) throws SQLException {
         return session.withoutNestedLoops(() -> Optional.ofNullable(find(shared)))
@@ -92,7 +95,7 @@ final class Pairing {
                                 i -> name(shared, i) + (shared.columns().get(i).isTextInBase() ? "::text" : "")),
                         relation.apply(shared).name());
         if (!exists("TABLE " + shared.base())) {
-            return "(SELECT %s, true AS by_trail FROM %s t LEFT JOIN %s v ON false)"
+            return "(SELECT %s, true AS by_trail, true AS has_other_values FROM %s t LEFT JOIN %s v ON false)"
                     .formatted(
                             each(shared.all(), i -> "v.%1$s AS v%2$d, t.%1$s AS t%2$d".formatted(name(shared, i), i)),
                             other,
@@ -117,8 +120,17 @@ final class Pairing {
                                 shared.each(shared.key(), "t.#", ", "),
                                 each(shared.key(), i -> "o.v" + i)));
         String links = link(shared, old, fresh);
-        String pairs = "(SELECT %s, by_trail IS TRUE AS by_trail FROM %s LEFT JOIN %s USING (o) FULL JOIN %s USING (n))"
-                .formatted(each(shared.all(), i -> "v" + i + ", t" + i), old, links, fresh);
+        List<Integer> values =
+                shared.all().stream().filter(i -> !shared.key().contains(i)).toList();
+        String pairs = """
+                (SELECT %s, by_trail IS TRUE AS by_trail, ROW(%s)::text <> ROW(%s)::text AS has_other_values
+                 FROM %s LEFT JOIN %s USING (o) FULL JOIN %s USING (n))""".formatted(
+                        each(shared.all(), i -> "v" + i + ", t" + i),
+                        each(values, i -> "r" + i),
+                        each(values, i -> "t" + i + "::text"),
+                        old,
+                        links,
+                        fresh);
         String left = "SELECT * FROM %s p WHERE v%d IS NOT NULL AND (%s) IS DISTINCT FROM (%s)"
                 .formatted(
                         pairs,

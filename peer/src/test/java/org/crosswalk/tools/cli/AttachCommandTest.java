@@ -196,7 +196,7 @@ class AttachCommandTest extends WithAttachedPostgres {
                 "south",
                 "INSERT INTO student VALUES (4, 'Di', NULL, 0, NULL); UPDATE student SET name = 'Ade' WHERE id = 1");
         site.settle();
-        attach();
+        attach("--pair-by-names");
         awaitStudents("1|Ade|1|4\n3|Cy||0\n4|Di||0");
 
         killAttach();

@@ -119,6 +119,7 @@ class AttachedAdministrationTest extends WithLikeCampuses {
 
     @Test
     void noArrivalOverwritesACommitInASwappedTable() throws Exception {
+        vouchesForChangedRows = true;
         south("INSERT INTO sitting (id, seats) VALUES (1, 5)");
         attach("north");
 

@@ -22,6 +22,7 @@ class AttachedComparisonsTest extends WithLikeCampuses {
 
     @Test
     void whatALostSlotHadIsHeldWhole() throws Exception {
+        vouchesForChangedRows = true;
         stopAttach("north");
         north("SELECT pg_drop_replication_slot(slot) FROM crosswalk.state");
         north("UPDATE sitting SET seats = 2; INSERT INTO guest (number, weight) VALUES ('S1', 'NaN')");

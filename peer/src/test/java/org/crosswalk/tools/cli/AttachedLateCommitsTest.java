@@ -17,6 +17,7 @@ class AttachedLateCommitsTest extends WithLikeCampuses {
 
     @BeforeEach
     void attachWithTwoSittings() throws Exception {
+        vouchesForChangedRows = true;
         sql("south", "INSERT INTO sitting (id, seats) VALUES (1, 5), (2, 5)");
         attach("south");
         registry.ok("wait");

@@ -31,6 +31,7 @@ class AttachedMigrationsTest extends WithLikeCampuses {
 
     @Test
     void aListOfColumnsIsTakenOffThePublication() throws Exception {
+        vouchesForChangedRows = true;
         north("INSERT INTO guest (number) VALUES ('S1')");
         assumePublicationsCanFilter();
         attach("north");

@@ -16,6 +16,7 @@ class AttachedRestoresTest extends WithLikeCampuses {
 
     @Test
     void anInsertIsFoundUnderTheIdThatAReloadHasGivenIt() throws Exception {
+        vouchesForChangedRows = true;
         north("ALTER TABLE student ADD account text;" + student("S1", "Ann"));
         backUpAfter(student("S2", "Bob") + "UPDATE student SET account = name, by_north = 'first'");
         north("TRUNCATE student, exam RESTART IDENTITY;" + student("S2", "Bob") + student("S1", "Ann")
@@ -60,6 +61,7 @@ class AttachedRestoresTest extends WithLikeCampuses {
 
     @Test
     void whatARestoreHasFetchedIsNoLongerForgotten() throws Exception {
+        vouchesForChangedRows = true;
         north("INSERT INTO guest (number, name, by_north) VALUES ('S1', 'first', 'the same')");
         backUpAfter("UPDATE guest SET name = 'second'");
         sendAndRestore();
@@ -76,6 +78,7 @@ class AttachedRestoresTest extends WithLikeCampuses {
     @CsvSource({"0, 0", "1, 0", "2, 0", "0, 1", "0, 2"})
     void idsThatTheBackupHasPassedOnAreNotPassedOnAgainWithoutTheStream(int reloadsSentWithIt, int laterReloads)
             throws Exception {
+        vouchesForChangedRows = true;
         north("ALTER TABLE student ADD account text;" + student("S1", "Ann") + student("S2", "Bob"));
         attach("north");
         south(

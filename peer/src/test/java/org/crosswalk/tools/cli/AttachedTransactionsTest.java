@@ -310,6 +310,7 @@ class AttachedTransactionsTest extends WithLikeCampuses {
 
     @Test
     void aReloadWithOneBadValueIsHeldWhole() throws Exception {
+        vouchesForChangedRows = true;
         north("INSERT INTO guest (number, weight) VALUES ('S1', 1), ('S2', 1)");
         attach("north");
 
@@ -325,6 +326,7 @@ class AttachedTransactionsTest extends WithLikeCampuses {
 
     @Test
     void aLaterEditThatLosesToWhatAComparisonFindsIsNamed() throws Exception {
+        vouchesForChangedRows = true;
         sql("south", "INSERT INTO sitting (id, seats) VALUES (1, 5)");
         attach("south");
         registry.ok("wait");

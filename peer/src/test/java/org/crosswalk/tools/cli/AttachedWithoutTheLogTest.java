@@ -51,7 +51,8 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     }
 
     @Test
-    void aPlainCorrectionStopsNothing() throws Exception {
+    void plainCorrectionsGoOnOnceTheAdministratorVouchesForThem() throws Exception {
+        vouchesForChangedRows = true;
         north("INSERT INTO guest (number, name, by_north) VALUES ('S2', 'Bo', 'the same')");
         attachAfter(LOSE_THE_LOG + """
                 UPDATE # SET name = 'Bob' WHERE number = 'S2'; UPDATE # SET by_north = 'late' WHERE number = 'S1';
@@ -61,7 +62,8 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     }
 
     @Test
-    void norDoesThatOfTheOnlyTextOfARowWithAnId() throws Exception {
+    void soDoesThatOfTheOnlyTextOfARowWithAnId() throws Exception {
+        vouchesForChangedRows = true;
         attachBesideCyAfter("UPDATE # SET name = 'Anne' WHERE number = 'S1'");
 
         awaitAtBoth(people(), "S1|Anne|remark", "S2|Cy|");
@@ -71,14 +73,33 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     @ValueSource(
             strings = {
                 "DELETE FROM # WHERE number = 'S1'; INSERT INTO # (number, name) VALUES ('S1', 'Bob')",
+                "DELETE FROM # WHERE number = 'S1'; INSERT INTO # (id, number, name) VALUES (2, 'S1', 'Bob')",
                 "TRUNCATE # RESTART IDENTITY CASCADE; INSERT INTO # (number, name) VALUES ('S2', 'Cy'), ('S1', 'Bob')",
                 "DELETE FROM #; SELECT setval('#_id_seq', 1, false); INSERT INTO # (number, name) VALUES ('S2', 'Cy'), ('S1', 'Bob')"
             })
-    void butANewcomerWithANewIdOrAReloadedOneDoes(String statements) throws Exception {
+    void aNewcomerStopsAttachWhateverHisId(String statements) throws Exception {
         attachBesideCyAfter(statements);
 
-        awaitEnd("has none of the texts");
+        awaitEnd(OTHER_VALUES);
         assertThat(registry.rows("south", people())).contains("S1,Ann,remark");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {LOSE_THE_LOG + "DELETE FROM #;", "TRUNCATE # CASCADE;"})
+    void soDoesOneWhoSharesATextWithHer(String removal) throws Exception {
+        String entry = "INSERT INTO # (number, name, by_north) VALUES ('S1', 'Ann', 'another Ann')";
+        attachAfter(removal + entry);
+
+        takeBackAndRepeat(OTHER_VALUES, "UPDATE # SET by_north = NULL", "DELETE FROM #;" + entry);
+        awaitAtBoth(people(), "S1|Ann|");
+    }
+
+    @Test
+    void newRowsAndRegradesStopNothing() throws Exception {
+        north(student("S2", "Cy"));
+        attachAfter(LOSE_THE_LOG + "UPDATE exam SET name = 'regraded';" + student("S3", "Di"));
+
+        awaitAtBoth(EXAMS, "S2|Cy|1|regraded", "S3|Di|1|Di");
     }
 
     private void attachBesideCyAfter(String statements) throws Exception {
@@ -88,7 +109,8 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     }
 
     @Test
-    void valuesThatSeveralRowsHadStopNothing() throws Exception {
+    void valuesThatSeveralRowsHadAreNoSignOfANewNumber() throws Exception {
+        vouchesForChangedRows = true;
         north("INSERT INTO guest (number, name, by_north) VALUES ('S2', 'Ann', 'the same')");
         attachAfter(LOSE_THE_LOG
                 + "UPDATE # SET name = 'Bob' WHERE number = 'S2'; INSERT INTO # (number, name) VALUES ('S7', 'Ann')");
@@ -103,7 +125,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
         String replace = "DELETE FROM #; INSERT INTO # (number, name) VALUES ('S1', 'Bob')";
         attachAfter(LOSE_THE_LOG + replace);
 
-        takeBackAndRepeat("has none of the texts", "UPDATE # SET name = 'Ann'", replace);
+        takeBackAndRepeat(OTHER_VALUES, "UPDATE # SET name = 'Ann'", replace);
         awaitAtBoth(people(), "S1|Bob|");
     }
 
@@ -120,7 +142,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
         attach("north");
         registry.ok("online", "south");
 
-        takeBackAndRepeat("has none of the texts", "UPDATE # SET name = 'Ann'", replace);
+        takeBackAndRepeat(OTHER_VALUES, "UPDATE # SET name = 'Ann'", replace);
         awaitAtBoth(people(), "S1|Bob|");
     }
 
@@ -129,7 +151,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
         editAtSouth = "INSERT INTO visit (guest, term) VALUES ('S1', 1)";
         attachAfter(LOSE_THE_LOG + "DELETE FROM #; INSERT INTO # (number, name) VALUES ('S1', 'Bob')");
 
-        awaitEnd("has none of the texts");
+        awaitEnd(OTHER_VALUES);
         assertThat(registry.rows("south", "SELECT g.name FROM guest g JOIN visit ON guest = number"))
                 .containsExactly("Ann");
     }
@@ -157,7 +179,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     void othersEditsFollowANewNumber(String statements) throws Exception {
         attachAfter(statements);
 
-        takeBackAndRepeat(MOVED_VALUES, "UPDATE # SET number = 'S1'", "UPDATE # SET number = 'S7'");
+        takeBackAndRepeat(MOVED_VALUES, "UPDATE # SET number = 'S1', by_north = NULL", "UPDATE # SET number = 'S7'");
         awaitAtBoth(people(), "S7|Ann|remark");
     }
 
@@ -187,6 +209,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     @Test
     void norDoesAReloadThatGivesHerIdToANewRow() throws Exception {
         table = "student";
+        vouchesForChangedRows = true;
         attachAfter(
                 LOSE_THE_LOG
                         + "TRUNCATE # RESTART IDENTITY CASCADE; INSERT INTO # (number, name, by_north) VALUES ('S2', 'Bob', NULL), ('S1', 'Ann', 'late')");

@@ -75,6 +75,7 @@ class RandomAdministrationTest extends WithLikeCampuses {
     @MethodSource("seeds")
     void allThatWasWrittenStaysWithItsPerson(int seed) throws Exception {
         random = new Random(new SplittableRandom(seed).nextLong());
+        vouchesForChangedRows = true;
         for (String campus : CAMPUSES) {
             for (String table : TABLES) {
                 sql(
@@ -252,7 +253,9 @@ class RandomAdministrationTest extends WithLikeCampuses {
         loseTheLog(campus);
         write(campus, false);
         run(campus, one.equals(other) ? one.renumber("new") : swap.get());
+        vouchesForChangedRows = false;
         start(campus);
+        vouchesForChangedRows = true;
         await("attach has decided", () -> said(campus).contains("Attached") || !isAttached(campus));
         assertThat(said(campus)).contains("No log says which row is which");
         stop(campus);

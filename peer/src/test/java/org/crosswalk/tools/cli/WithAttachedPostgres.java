@@ -149,7 +149,7 @@ abstract class WithAttachedPostgres {
         Site.run(0, "sql", site.net(), peer, statements);
     }
 
-    void attach() throws IOException {
+    void attach(String... options) throws IOException {
         Path passwords = Files.writeString(scratch.resolve("pgpass"), "*:*:*:registrar:secret\n");
         ProcessBuilder command = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -162,6 +162,7 @@ abstract class WithAttachedPostgres {
                 "north",
                 "--postgres",
                 url);
+        command.command().addAll(List.of(options));
         command.environment().put("PGPASSFILE", passwords.toString());
         attaches.add(command.redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(

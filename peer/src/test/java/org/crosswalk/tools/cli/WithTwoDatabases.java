@@ -3,6 +3,7 @@ package org.crosswalk.tools.cli;
 import static org.crosswalk.host.process.TestNetwork.await;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -14,6 +15,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.crosswalk.tools.postgres.Attachment;
 import org.crosswalk.tools.postgres.Consent;
 import org.crosswalk.tools.postgres.Database;
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The guide's two campuses, with peers and attachments in this process. North ranks south higher, and does not share its guests' remarks. */
 @Timeout(600)
 abstract class WithTwoDatabases extends WithRegistry {
+    static final String OTHER_VALUES = "has other values for";
+
     /** In place of 100,000. */
     static final int MOST_ROWS = 50;
 
@@ -35,6 +39,9 @@ abstract class WithTwoDatabases extends WithRegistry {
 
     /** For the next start. With so few rows in a transaction, many tests' commits need parts. */
     final Set<Consent> consents = EnumSet.of(Consent.IN_PARTS);
+
+    /** If attach asks whether a row with other values is the same, the administrator starts it again with --pair-by-names. Any other doubt ends it. */
+    boolean vouchesForChangedRows;
 
     private final Map<String, Thread> attachments = new HashMap<>();
     private final Map<String, StringWriter> outputs = new HashMap<>();
@@ -96,16 +103,27 @@ abstract class WithTwoDatabases extends WithRegistry {
     void startAttach(String peer, int port) {
         StringWriter output = new StringWriter();
         outputs.put(peer, output);
-        Attachment attachment = new Attachment(
+        Function<Set<Consent>, Attachment> attachment = given -> new Attachment(
                 new Database("postgresql://admin@127.0.0.1:" + port + "/" + peer, Map.of()),
                 registry.folder,
                 peer,
                 new Progress(new PrintWriter(output)),
                 MOST_ROWS,
-                Set.copyOf(consents));
+                given);
+        Set<Consent> first = Set.copyOf(consents);
+        boolean answers = vouchesForChangedRows;
         Thread thread = Thread.ofPlatform().start(() -> {
             try {
-                attachment.run();
+                try {
+                    attachment.apply(first).run();
+                } catch (IllegalArgumentException doubt) {
+                    if (!answers || !String.valueOf(doubt.getMessage()).contains(OTHER_VALUES)) {
+                        throw doubt;
+                    }
+                    attachment
+                            .apply(Sets.union(first, Set.of(Consent.PAIR_BY_NAMES)))
+                            .run();
+                }
             } catch (InterruptedException _) {
                 output.write("Stopped.");
             } catch (IOException | RuntimeException e) {
