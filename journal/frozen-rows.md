@@ -30,5 +30,6 @@ Three more cures were left on paper, since each only trades this loss for anothe
 | The source logs a spare record of all that it has sent, which only such a recovery uses | The recovery cannot tell a late edit from the effect of a new rank. A speaker that had sent nothing needs a record too |
 | The source recovers under the last edition that its log names, and then takes the rest | Exact for its own rank or default. But the neighbours send again what they say today, so it does nothing for a drop further up |
 
-**Open.** The disk can be lost between `apply` and the source's taking the edition. In such a recovery the rows still change if it brings a new rank or default, or if a mapping in force writes the same table. Events do not name their mapping.
-That is listed, unless the target loses its disk in the same spell. No refusal can foresee that, short of refusing every drop and rank above kept rows.
+**A copy first.** The disk can be lost between `apply` and the source's taking the edition. In such a recovery the rows still change if it brings a new rank or default, or if a mapping in force writes the same table. Events do not name their mapping.
+That is listed, unless the target loses its disk in the same spell. No refusal can foresee that, so `apply` now refuses every drop, rank, distrust and default above kept rows. The ways on are to put the mapping back, or `--copy-kept-rows`, which exports the tables first.
+A refusal with no such option was dropped on paper: on a cycle one kept mapping would forbid every later rank, and even the distrust of a stolen laptop. So was a recovery that stops until the change is taken back, since no log says whether all of an edition's waves had reached the lost disk.

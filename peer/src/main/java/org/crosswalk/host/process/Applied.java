@@ -26,6 +26,7 @@ import org.crosswalk.host.credentials.PrivateFiles;
 import org.crosswalk.host.definition.DefinitionChange;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.host.definition.Sources;
+import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Network;
 import org.jspecify.annotations.Nullable;
 
@@ -326,10 +327,10 @@ public record Applied(Path folder) {
         }
     }
 
-    public void requireKeptRowsAreSafe(DefinitionChange change, boolean keepsRows) throws IOException {
-        if (isMadeHere()) {
-            KeptSources.requireReady(folder, change, keepsRows);
-        }
+    /** Gives the mappings whose kept rows must be copied before the change is made. */
+    public List<Mapping> requireKeptRowsAreSafe(DefinitionChange change, boolean keepsRows, boolean areCopied)
+            throws IOException {
+        return isMadeHere() ? KeptSources.requireSafe(folder, change, keepsRows, areCopied) : List.of();
     }
 
     public void requireNoRegradeIsHeld(DefinitionChange change, Consumer<String> warnings) throws IOException {

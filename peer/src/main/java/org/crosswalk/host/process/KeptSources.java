@@ -16,37 +16,50 @@ import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Trust;
 
 /**
- * The peers that rows were kept from. When a change rewrites the past of such a peer, only its disk knows what it had sent. So that change
- * must not come while the disk may be lost.
+ * The peers that rows were kept from. When a change rewrites the past of such a peer, only its disk knows what it had sent, until it has taken
+ * that change. Nobody can promise that the disk lasts so long. So the change is made only once the operator has a copy of the rows.
  */
 final class KeptSources {
     private KeptSources() {}
 
-    /** Fails with a message for the user unless each of those that the change concerns answers that it is ready. */
-    static void requireReady(Path folder, DefinitionChange change, boolean keepsRows) {
-        if (!rewritesThePast(change, keepsRows)) {
-            return;
+    /**
+     * Gives the mappings whose kept rows the change bears on. Fails with a message for the user if there are any, unless they are to be copied
+     * and each source answers that it is ready.
+     */
+    static List<Mapping> requireSafe(Path folder, DefinitionChange change, boolean keepsRows, boolean areCopied) {
+        List<Mapping> threatened = rewritesThePast(change, keepsRows) ? reachedBy(change, keepsRows) : List.of();
+        for (Mapping mapping : threatened) {
+            if (!isReady(folder, change.before().peer(mapping.source()))) {
+                throw new IllegalArgumentException(
+                        ("nothing was changed, since this change could alter the rows that were kept of mapping %1$s, unless %2$s has its data."
+                                        + " Start %2$s, and apply again once it is ready. A peer that will never return can be retired with --keep-rows first")
+                                .formatted(mapping.name(), mapping.source()));
+            } else if (!areCopied) {
+                throw new IllegalArgumentException(
+                        ("nothing was changed, since the rows that %3$s has kept of mapping %1$s could go or change if %2$s lost its disk before it has"
+                                        + " taken this change. Add --copy-kept-rows FOLDER to save them first, or put that mapping back, so that they follow %2$s again")
+                                .formatted(mapping.name(), mapping.source(), mapping.target()));
+            }
         }
+        return threatened;
+    }
+
+    private static List<Mapping> reachedBy(DefinitionChange change, boolean keepsRows) {
         Network next = change.after()
                 .after(
                         change.before(),
                         Edition.newStampAfter(change.before().since().clock()),
                         keepsRows);
         Set<String> reach = change.reach();
-        for (List<Version> texts : Atlas.of(next).numbers.texts()) {
-            Mapping mapping = texts.getLast().mapping();
-            if (texts.getLast().fate() == Fate.KEPT
-                    && change.staying().containsAll(List.of(mapping.source(), mapping.target()))
-                    && mapping.body().stream()
-                            .anyMatch(atom -> reach.contains(
-                                    mapping.source() + "." + atom.table().name()))
-                    && !isReady(folder, change.before().peer(mapping.source()))) {
-                throw new IllegalArgumentException(
-                        ("nothing was changed, since this change could alter the rows that were kept of mapping %1$s, unless %2$s has its data."
-                                        + " Start %2$s, and apply again once it is ready. A peer that will never return can be retired with --keep-rows first")
-                                .formatted(mapping.name(), mapping.source()));
-            }
-        }
+        return Atlas.of(next).numbers.texts().stream()
+                .map(List::getLast)
+                .filter(text -> text.fate() == Fate.KEPT)
+                .map(Version::mapping)
+                .filter(mapping -> change.staying().containsAll(List.of(mapping.source(), mapping.target()))
+                        && mapping.body().stream()
+                                .anyMatch(atom -> reach.contains(
+                                        mapping.source() + "." + atom.table().name())))
+                .toList();
     }
 
     private static boolean rewritesThePast(DefinitionChange change, boolean keepsRows) {

@@ -1,8 +1,18 @@
 package org.crosswalk.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.credentials.Issuer;
 import org.crosswalk.host.definition.DefinitionChange;
 import org.crosswalk.host.definition.Sources;
@@ -10,7 +20,10 @@ import org.crosswalk.host.process.Applied;
 import org.crosswalk.host.process.Misfits;
 import org.crosswalk.host.process.Removals;
 import org.crosswalk.host.process.Retirements;
+import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Network;
+import org.crosswalk.model.network.Peer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -47,6 +60,13 @@ final class ApplyCommand implements Callable<Integer> {
             names = "--rename-ids",
             description = "Agree that invented ids get other placeholders, which orphans their edits.")
     private boolean renamesIds;
+
+    @Option(
+            names = "--copy-kept-rows",
+            paramLabel = "FOLDER",
+            description =
+                    "Once apply has asked: first export the tables with kept rows that the change bears on into this folder.")
+    private @Nullable Path copies;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -85,9 +105,12 @@ final class ApplyCommand implements Callable<Integer> {
         } else if (!dropsRows) {
             Removals.requireNone(change);
         }
-        applied.requireKeptRowsAreSafe(change, keepsRows);
+        List<Mapping> threatened = applied.requireKeptRowsAreSafe(change, keepsRows, copies != null);
         if (!renamesIds) {
             Applied.requireNoneRenamed(change);
+        }
+        if (copies != null && !threatened.isEmpty()) {
+            copyKeptRows(threatened, change.before(), copies, out);
         }
         Issuer issuer = new Issuer(network.folder, next);
         if (issuer.renewIfDue()) {
@@ -96,6 +119,34 @@ final class ApplyCommand implements Callable<Integer> {
         }
         applied.replace(replaced, sources, keepsRows);
         return UptakeWatch.await(applied, change.staying(), out) ? 0 : 1;
+    }
+
+    /** An earlier copy may be all that is left of some rows, so each has a folder of its own. */
+    private void copyKeptRows(List<Mapping> mappings, Network before, Path parent, PrintWriter out) throws IOException {
+        Path folder = Files.createTempDirectory(Files.createDirectories(parent), LocalDate.now(ZoneOffset.UTC) + "-");
+        for (Mapping mapping : mappings) {
+            Peer peer = before.peer(mapping.target());
+            for (Mapping.Atom atom : mapping.head()) {
+                String table = Objects.requireNonNull(
+                                peer.tables().get(atom.table().name()))
+                        .title();
+                Path file = folder.resolve(peer.name() + "." + URLEncoder.encode(table, UTF_8) + ".csv");
+                if (Files.exists(file)) {
+                    continue;
+                }
+                try {
+                    ExportCommand.toFile(PeerClient.reach(network.folder, peer), table, file);
+                } catch (IOException e) {
+                    throw new IOException(
+                            "nothing was changed, since %s.%s could not be copied: %s"
+                                    .formatted(peer.name(), table, Main.describe(e)),
+                            e);
+                }
+                out.printf(
+                        "Copied %s.%s to %s. If %s loses its disk before it has taken this change, 'crosswalk import --upsert' puts those rows back.%n",
+                        peer.name(), table, file, mapping.source());
+            }
+        }
     }
 
     private void requireOptionsAgree() {

@@ -43,19 +43,20 @@ final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         PrintWriter out = spec.commandLine().getOut();
+        RemoteTables remote = peer.tables();
+        String name = remote.table(table).name();
         if (file == null) {
-            writeTo(out);
+            writeTo(remote.client(), name, out);
         } else {
-            long rows = toFile(file);
+            long rows = toFile(remote.client(), name, file);
             out.println("Exported " + rows + (rows == 1 ? " row to " : " rows to ") + file + ".");
         }
         return 0;
     }
 
     /** Returns the number of rows. */
-    private long writeTo(Writer out) throws IOException {
-        RemoteTables remote = peer.tables();
-        PeerClient.Export export = remote.client().export(remote.table(table).name());
+    private static long writeTo(PeerClient client, String table, Writer out) throws IOException {
+        PeerClient.Export export = client.export(table);
         try (Reader csv = new InputStreamReader(export.csv(), UTF_8)) {
             csv.transferTo(out);
         } catch (IOException e) {
@@ -64,13 +65,13 @@ final class ExportCommand implements Callable<Integer> {
         return export.rows();
     }
 
-    private long toFile(Path file) throws IOException {
+    static long toFile(PeerClient client, String table, Path file) throws IOException {
         AtomicLong rows = new AtomicLong();
         OutputFile.write(file, draft -> {
             try (Writer out = Files.newBufferedWriter(draft)) {
                 // Without a byte order mark, Excel does not read UTF-8.
                 out.write('\uFEFF');
-                rows.set(writeTo(out));
+                rows.set(writeTo(client, table, out));
             }
         });
         return rows.get();

@@ -1,11 +1,14 @@
 package org.crosswalk.tools.cli;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.tools.cli.Site.run;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.crosswalk.host.credentials.PrivateFiles;
 import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.Test;
@@ -35,7 +38,9 @@ class KeptSourcesTest {
             // The peers start, though the folder has an edit that needs an option.
             assertThat(run(1, "up", site.net(), "--data", site.data())).contains("1 started");
             site.settle();
-            run(0, "apply", site.net(), "--drop-rows");
+            assertThat(run(1, "apply", site.net(), "--drop-rows")).contains("nothing was changed", "--copy-kept-rows");
+            assertThat(site.students("south")).isEqualTo(1);
+            run(0, "apply", site.net(), "--drop-rows", "--copy-kept-rows", folder.resolve("copies"));
             site.settle();
             assertThat(site.students("south")).isZero();
             assertThat(site.students("west")).isEqualTo(1);
@@ -45,7 +50,8 @@ class KeptSourcesTest {
     }
 
     @Test
-    void ifSouthLosesItsDiskOnlyAfterTheDropWestListsWhatHasGone(@TempDir Path folder) throws Exception {
+    void ifSouthLosesItsDiskOnlyAfterTheDropWestListsWhatHasGoneAndTheCopyPutsItBack(@TempDir Path folder)
+            throws Exception {
         Site site = new Site(folder.resolve("network"), folder.resolve("data"));
         describe(site);
         try {
@@ -58,7 +64,7 @@ class KeptSourcesTest {
             // South runs the edition, but only north's wave would make it freeze the row.
             run(0, "offline", site.net(), "south");
             Files.delete(site.net().resolve("mappings/out.map"));
-            run(0, "apply", site.net(), "--drop-rows");
+            run(0, "apply", site.net(), "--drop-rows", "--copy-kept-rows", folder.resolve("copies"));
             site.kill("south");
             PrivateFiles.deleteAll(site.data().resolve("south"));
             site.up();
@@ -69,6 +75,37 @@ class KeptSourcesTest {
                     "west has a list",
                     () -> Files.exists(list) && Files.readString(list).contains("removed"));
             assertThat(Files.readString(list)).contains("student(id = 1, name = ");
+
+            try (Stream<Path> copies = Files.walk(folder.resolve("copies"))) {
+                Path copy = copies.filter(Files::isRegularFile).collect(onlyElement());
+                run(0, "import", site.net(), "west", "student", copy, "--upsert");
+            }
+            assertThat(site.students("west")).isEqualTo(1);
+        } finally {
+            site.down();
+        }
+    }
+
+    @Test
+    void aNewRankNeedsNoCopyOnceTheMappingIsPutBack(@TempDir Path folder) throws Exception {
+        Site site = new Site(folder.resolve("network"), folder.resolve("data"));
+        describe(site);
+        try {
+            site.up();
+            site.client("north").commit(TestNetwork.insertStudents(1, 1));
+            site.settle();
+            Path mapping = site.net().resolve("mappings/on.map");
+            String text = Files.readString(mapping);
+            Files.delete(mapping);
+            run(0, "apply", site.net(), "--keep-rows");
+            Files.writeString(site.net().resolve("peers/south/peer.toml"), "[trust]\nrank = { north = 5 }\n", APPEND);
+
+            assertThat(run(1, "apply", site.net())).contains("nothing was changed", "put that mapping back");
+
+            Files.writeString(mapping, text);
+            run(0, "apply", site.net());
+            site.settle();
+            assertThat(site.students("west")).isEqualTo(1);
         } finally {
             site.down();
         }
