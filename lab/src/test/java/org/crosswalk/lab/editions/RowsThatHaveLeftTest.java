@@ -314,6 +314,26 @@ class RowsThatHaveLeftTest {
         assertThatItIsForbidden(net, "set exam 3 grade A");
     }
 
+    @Test
+    void aMoveThatGoesOnFromARefusedOneIsRefusedUntilTheRowIsBack() {
+        LimitedLaptop net = new LimitedLaptop(1, true, LAW);
+        net.edit("pad", "put exam 3 ada L2 B");
+        assertThatItIsRefused(net, "set exam 3 id 2");
+
+        String second = net.edit("pad", "set exam 2 id 4");
+
+        assertThat(net.refused()).contains(second);
+        net.loseDisk("north");
+        assertThat(net.refused()).contains(second);
+        assertThat(net.rows("south", "exam")).isEqualTo("1 ada L1 B, 2 cy A1 C, 3 ada L2 B");
+
+        net.edit("pad", "set exam 4 id 3");
+        net.edit("pad", "set exam 3 id 4");
+
+        assertThat(net.refused()).isEmpty();
+        assertThat(net.rows("south", "exam")).isEqualTo("1 ada L1 B, 2 cy A1 C, 4 ada L2 B");
+    }
+
     private static void assertThatItIsForbidden(LimitedLaptop net, String edit) {
         for (String lost : List.of("pad", "north", "pad")) {
             assertThat(net.submit("pad", edit))

@@ -2,7 +2,9 @@ package org.crosswalk.core.laptops;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +30,7 @@ import org.crosswalk.core.laptops.SentChanges.Place;
 import org.crosswalk.core.laptops.Verdicts.Verdict;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.replay.Change;
@@ -37,6 +40,7 @@ import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /** Stands between a campus's limited laptops and its rows. It lets a transaction's changes through while all of them are allowed. */
 public final class LimitedLaptops implements Replay.Screen {
@@ -59,6 +63,9 @@ public final class LimitedLaptops implements Replay.Screen {
     private final Set<Tau> refused = new HashSet<>();
     /** The transactions that may have to be listed, or no longer. */
     private final Set<Tau> toList = new TreeSet<>();
+
+    /** By birth, where the refused transactions end rows. Null if it is to be read again. */
+    private @Nullable ListMultimap<Tau, Place> refusedEnds;
 
     public LimitedLaptops(Plan plan, Rows rows, Meta meta, Delivery delivery) {
         this.meta = meta;
@@ -170,6 +177,10 @@ public final class LimitedLaptops implements Replay.Screen {
         }
         if (turns || !isAllowed) {
             toList.add(txn);
+            refusedEnds = null;
+            before.keySet().stream()
+                    .flatMap(this::endsAt)
+                    .forEach(birth -> sent.forEachReader(topicOfEnds(birth), txn, this::judgeAgain));
         }
         before.forEach((place, old) ->
                 follow(isAllowed != turns, isAllowed, old, places.getOrDefault(place, List.of()), passed));
@@ -230,8 +241,9 @@ public final class LimitedLaptops implements Replay.Screen {
         LaptopRights rights = laptop.rights;
         Past past = new Past(plan, rows, place.at()).since(rights.firstClock());
         Set<Tau> needed = now.stream()
-                .flatMap(change ->
-                        madeFrom(change, refused.contains(change.body.root()) && rights.findsItsRow(change, past)))
+                .flatMap(change -> Stream.concat(
+                        madeFrom(change, refused.contains(change.body.root()) && rights.findsItsRow(change, past)),
+                        earlierMoves(change, place, past)))
                 .filter(txn -> txn.origin() == place.laptop() && txn.isBefore(place.at()))
                 .collect(Collectors.toSet());
         needed.forEach(txn -> past.topics.add(txn.hash()));
@@ -306,6 +318,50 @@ public final class LimitedLaptops implements Replay.Screen {
                         authors.stream(), Stream.of(isEnteredAnew ? Tau.NONE : change.body.root(), change.tau.txn()));
     }
 
+    /** The refused transactions that have taken a moved row from keys under which it therefore still is here. Without them it would be here twice. */
+    private Stream<Tau> earlierMoves(Change change, Place place, Past past) {
+        if (change.kind != State.START || change.count < 0 || !change.body.exists() || !change.body.is(Claim.MOVED)) {
+            return Stream.of();
+        }
+        Tau birth = change.body.birth();
+        past.topics.add(topicOfEnds(birth));
+        return refusedEnds().get(birth).stream()
+                .filter(end -> end.laptop() == place.laptop()
+                        && !end.row().equals(place.row())
+                        && rows.get(end.row()).rel.index == change.rel.index)
+                .filter(end -> sent.of(end.laptop(), end.row()).stream()
+                        .noneMatch(later -> later.isEdit()
+                                && later.at().isAfter(end.at())
+                                && later.at().isAtMost(place.at())))
+                .filter(end -> past.lastState(change.rel, rows.get(end.row()).key).inputs().stream()
+                        .anyMatch(input -> (int) (input.source() >> Integer.SIZE) == change.feed
+                                && input.claim().exists()
+                                && input.claim().birth().equals(birth)))
+                .map(Place::at);
+    }
+
+    private ListMultimap<Tau, Place> refusedEnds() {
+        if (refusedEnds == null) {
+            ListMultimap<Tau, Place> ends = ArrayListMultimap.create();
+            for (Tau txn : refused) {
+                sent.of(txn.origin(), txn).forEach(place -> endsAt(place).forEach(birth -> ends.put(birth, place)));
+            }
+            refusedEnds = ends;
+        }
+        return refusedEnds;
+    }
+
+    /** The births of the rows that end there. */
+    private Stream<Tau> endsAt(Place place) {
+        return sent.at(place).stream()
+                .filter(change -> change.kind == State.END && change.body.exists())
+                .map(change -> change.body.birth());
+    }
+
+    private static long topicOfEnds(Tau birth) {
+        return ~birth.hash();
+    }
+
     @Override
     public void applied(List<Change> changes) {
         if (byPeer.isEmpty()) {
@@ -370,7 +426,20 @@ public final class LimitedLaptops implements Replay.Screen {
                 .flatMap(other -> changesAt(other).stream())
                 .toList();
         return changesAt(place).stream()
-                .anyMatch(change -> !isReplaced(change, later) && !isIgnored(change, place.laptop()));
+                .anyMatch(change -> !isReplaced(change, later)
+                        && !isIgnored(change, place.laptop())
+                        && !(change.kind == State.END && hasComeByARefusedMove(place)));
+    }
+
+    /** Such a row has never been under this key here, so its end takes nothing away. */
+    private boolean hasComeByARefusedMove(Place place) {
+        return sent.of(place.laptop(), place.row()).stream()
+                .filter(other -> other.at().isBefore(place.at()) && other.isEdit())
+                .reduce((_, later) -> later)
+                .filter(last -> refused.contains(last.at())
+                        && sent.at(last).stream()
+                                .anyMatch(change -> change.kind == State.START && change.body.is(Claim.MOVED)))
+                .isPresent();
     }
 
     /** Nothing tells of the undo of a delete that this peer would not have accepted. */
