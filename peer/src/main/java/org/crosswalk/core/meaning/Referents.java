@@ -31,7 +31,8 @@ final class Referents {
     static boolean mayBeIn(Rel rel, State item) {
         return !rel.references.isEmpty()
                 && (item.inputs.stream().anyMatch(input -> namesAParent(input.claim()))
-                        || item.marks.stream().anyMatch(mark -> mark.cell().namesItsParent()));
+                        || item.marks.stream().anyMatch(mark -> mark.cell().namesItsParent())
+                        || EarlierReferences.mayBeIn(item));
     }
 
     private static boolean namesAParent(Claim claim) {
@@ -77,10 +78,12 @@ final class Referents {
     /** A cell's values, each with the present name of its parent. */
     static List<Cell> resolved(List<Cell> cells, List<Image.Piece> parts, int column) {
         for (int p = 0; p < parts.size(); p++) {
-            if (followed(parts.get(p).life(), column) instanceof Cell present) {
+            if (patched(parts.get(p).life(), column) instanceof Cell present) {
                 cells = cells.stream()
-                        .map(cell -> cell.parent().equals(present.parent())
-                                ? cell.withValue(present.value()).needing(present.needs())
+                        .map(cell -> cell.parent().equals(present.parent()) || EarlierReferences.isNoteOf(cell, present)
+                                ? cell.withValue(present.value())
+                                        .needing(present.needs())
+                                        .referringTo(present.parent())
                                 : cell)
                         .toList();
             }
@@ -90,6 +93,14 @@ final class Referents {
 
     /** A reference as it has followed its parent, or null if it is as it was written. */
     static @Nullable Cell followed(Life life, int column) {
+        return patched(life, column) instanceof Cell cell
+                        && life.patches.stream().noneMatch(EarlierReferences::onlyNotes)
+                ? cell
+                : null;
+    }
+
+    /** The same, or as it has only got its note. */
+    static @Nullable Cell patched(Life life, int column) {
         for (int i = 0; i < life.patches.size(); i++) {
             if (life.patches.get(i).is(Claim.FOLLOWS) && life.patches.get(i).cell(column) instanceof Cell cell) {
                 return cell;
@@ -105,9 +116,12 @@ final class Referents {
         State item = tables.world.sibling(rel, speaker.key);
         for (Life child : Lives.asWritten(item, rel)) {
             Cell[] cells = new Cell[rel.width];
+            Cell[] notes = new Cell[rel.width];
             for (Table.ForeignKey reference : rel.references) {
-                follow(new Image.Piece(speaker.key, child), reference, cells);
+                follow(new Image.Piece(speaker.key, child), reference, cells, notes);
             }
+            boolean follows = Arrays.stream(cells).anyMatch(Objects::nonNull);
+            Arrays.setAll(cells, column -> cells[column] != null ? cells[column] : notes[column]);
             if (Arrays.stream(cells).anyMatch(Objects::nonNull)) {
                 speaker.give(new Given(
                         speaker.plan.self,
@@ -116,21 +130,28 @@ final class Referents {
                         List.of(new Value.Int(rel.index), Value.NULL),
                         0,
                         speaker.source(~child.birth.hash()),
-                        Claim.patch(child.birth, Claim.FOLLOWS, cells)));
+                        Claim.patch(child.birth, follows ? Claim.FOLLOWS : EarlierReferences.ONLY_NOTES, cells)));
             }
         }
     }
 
-    private void follow(Image.Piece child, Table.ForeignKey reference, Cell[] cells) {
-        List<Cell> written = new ArrayList<>(1);
+    private void follow(Image.Piece child, Table.ForeignKey reference, Cell[] cells, Cell[] notes) {
+        List<Cell> logged = new ArrayList<>(1);
         for (int column : reference.columns()) {
             if (!(asWritten(child, column) instanceof Cell cell)
-                    || !cell.namesItsParent()
-                    || (!written.isEmpty()
-                            && !cell.parent().equals(written.getFirst().parent()))) {
+                    || (!logged.isEmpty()
+                            && !cell.parent().equals(logged.getFirst().parent()))) {
                 return;
             }
-            written.add(cell);
+            logged.add(cell);
+        }
+        List<Cell> written = EarlierReferences.noted(speaker, child.life(), reference, logged);
+        if (!written.getFirst().namesItsParent()) {
+            return;
+        }
+        for (int i = 0; !logged.getFirst().namesItsParent() && i < written.size(); i++) {
+            int column = reference.columns().get(i);
+            notes[column] = patch(written.get(i), column, written.get(i).value());
         }
         boolean mayFollow = reference.onUpdate() == Table.Action.CASCADE
                 || !written.getFirst().value().isReal();
@@ -141,13 +162,15 @@ final class Referents {
             int column = reference.columns().get(i);
             int name = reference.parentColumns().get(i);
             if (!isNamed(written.get(i), parent, name)) {
-                Value value = spelled(parent, name, column);
-                boolean isStored = rel.keyPlace[column] >= 0 && value.equals(speaker.key.get(rel.keyPlace[column]));
-                cells[column] = written.get(i)
-                        .with(value, isStored ? Cell.Kind.REPLACED : Cell.Kind.ENTERED)
+                cells[column] = patch(written.get(i), column, spelled(parent, name, column))
                         .needing(parent.winner(name).needs());
             }
         }
+    }
+
+    private Cell patch(Cell written, int column, Value value) {
+        boolean isStored = rel.keyPlace[column] >= 0 && value.equals(speaker.key.get(rel.keyPlace[column]));
+        return written.with(value, isStored ? Cell.Kind.REPLACED : Cell.Kind.ENTERED);
     }
 
     /** Null if it is not for this life to follow: a row under a corrected key does so where it is stored. */
