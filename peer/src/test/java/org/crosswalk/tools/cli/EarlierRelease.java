@@ -59,6 +59,11 @@ enum EarlierRelease {
         return unpack(commit + "-ids.zip", folder);
     }
 
+    /** What {@code make-references.sh} has entered, for format 14 alone. */
+    Site unpackReferences(Path folder) throws IOException {
+        return unpack(commit + "-references.zip", folder);
+    }
+
     /** Gives the peers free ports. */
     private static Site unpack(String name, Path folder) throws IOException {
         try (ZipInputStream zip = new ZipInputStream(EarlierRelease.class.getResourceAsStream("/formats/" + name))) {
