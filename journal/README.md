@@ -103,6 +103,7 @@ Begin with [third-core](third-core.md).
 | [numbers-that-race](numbers-that-race.md) | new numbers beside other numbers, undos and holds |
 | [numbers-given-over-numbers](numbers-given-over-numbers.md) | swaps, undos and new numbers for a student whose number was corrected before |
 | [holds-that-were-missing](holds-that-were-missing.md) | where the simulator's oracle and the engine disagreed, and which was wrong |
+| [references-of-earlier-logs](references-of-earlier-logs.md) | rows from before an upgrade did not follow a host's new number |
 | [a-registrars-stories](a-registrars-stories.md) | losses in plain use that no judge had played, and the record at format 16 |
 | [entries-that-part](entries-that-part.md) | a student whom two campuses have entered, and numbers that cannot reach everybody |
 | [taken-out-again](taken-out-again.md) | cures that broke other things, and their commits |

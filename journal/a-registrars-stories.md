@@ -83,7 +83,7 @@ Stories that ddbad5c7 had got wrong, a host's numbers mostly, were not judged fu
 | after the upgrade | what went wrong |
 |---|---|
 | A number that a host gave before it goes to a newcomer, in the transaction that renumbers her | At c8b53eb1 that was held twice, and once the newcomer got her id at home |
-| A visit that ended before it is renewed, after a new number | Once, home held a transaction for a course that would not exist, and three peers lacked an exam. 99 similar stories passed, and so does this one without the upgrade. The cause is not known |
+| A visit that ended before it is renewed, after a new number | Once, home held a transaction for a course that would not exist, and three peers lacked an exam. 99 similar stories passed, and so does this one without the upgrade. [Traced and cured](references-of-earlier-logs.md) |
 
 ## Changed judges and proofs
 

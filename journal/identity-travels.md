@@ -87,8 +87,8 @@ These two runs do not say what new numbers alone cost. The option also brings th
 
 ## What is left
 
-- **Little code has gone.** `PassedKeys`, `Following`, the pins of `Drafts` and `TakeOvers` still serve the references without a note: those of earlier logs, those without a cascade, and gathered parents. `TakeOvers` also serves a new key for another peer's exam.
-  The next step is to note references without a cascade too, and to let earlier logs find their note by the parent that had the number at their stamp. Then the travelling cascade and the pins can go. Making an exam's move a correction would end `TakeOvers`.
+- **Little code has gone.** `PassedKeys`, `Following`, the pins of `Drafts` and `TakeOvers` still serve the references without a note: those without a cascade, and gathered parents. `TakeOvers` also serves a new key for another peer's exam.
+  Earlier logs now [find their note](references-of-earlier-logs.md). The next step is to note references without a cascade too. Then the travelling cascade and the pins can go. Making an exam's move a correction would end `TakeOvers`.
 - A campus that renumbers a student whom it has entered, and another campus too, hides the other's row at itself. It should show under the old number (`LEDGER` with `SHARED`).
 - If home keeps a student under her old number because the new one is taken, nothing lists that. The host shows the two as one, and its undo is refused.
 - A peer without a table of students notes nothing, so its late exam is still held.

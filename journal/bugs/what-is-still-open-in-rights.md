@@ -8,6 +8,16 @@
 | Seed 810009: a laptop's undo moved a student out of its rights | Offline, it had typed the faculty that she had, while the campus changed it. Its later value won, and the undo uncovered the campus's | No bug. It was never sent that value, and is judged by what it was sent. The judge now allows just that: an undo of values typed offline, each for one that somebody else typed |
 | `why` on a `--may` laptop named the campus as the origin of a default in a column that is not sent | What nobody has entered goes with the transaction that began the row | Such a cell has no source |
 
+Six of 1,000 fresh seeds from 1300000 failed at format 16.
+
+| seed | what happens | now |
+|---|---|---|
+| 1300854 | A laptop's move of its own exam was refused, and its next move accepted. The campus had the exam twice, and one regrade changed both | The second is refused too, until the row is moved back (`RowsThatHaveLeftTest`) |
+| 1300232, 1300902 | A laptop undoes its own value or insert in a row within its rights. That uncovers a NULL outside them, or takes along another's remark on the laptop's entry | No right is passed. The judge does not allow it yet |
+| 1300630 | A laptop moves a draft that is one with another entry. Its own entry then shows as final | Open: the laptop had typed nothing outside its rights, but the result is |
+| 1300295 | A refused transaction comes to nothing by a new rank, and so leaves the list. The rank is changed back, and it is refused again | The judge takes it for accepted meanwhile |
+| 1300186 | A host has moved an exam, which hides it. Its home makes it one with another, and moves it on. It shows again, until any edit of a row under the first key makes `MovedDeletes` take the old delete along | Open. No matter of rights |
+
 We had feared that a regrade needs a ghost's return to reach an exam which its laptop has renamed offline. It does not, since an edit is forwarded by its row's birth: `aRegradeReachesAnExamThatItHasRenamedOffline`.
 
 A laptop with `--may-delete` still cannot correct the key of a row of which it lacks columns, since [it would lose them](a-laptops-new-key-wiped-columns-that-it-lacks.md). That is refused.

@@ -22,13 +22,21 @@ final class EarlierReferences {
 
     /** Whether an item may have an own row with a reference that lacks its note. */
     static boolean mayBeIn(State item) {
-        return item.inputs.stream()
-                .anyMatch(input -> input.isOwn() && input.claim().exists());
+        return item.inputs.stream().anyMatch(EarlierReferences::isOwnAndEarly);
+    }
+
+    /** Those formats wrote a truth value as an insert's support. */
+    private static boolean isOwnAndEarly(Statement input) {
+        return input.isOwn()
+                && input.claim().exists()
+                && input.claim().support().value() instanceof Value.Bool;
     }
 
     /** The cells of one reference, each with its note. They are left as they are if they have one, or none can be found. */
     static List<Cell> noted(Speaker speaker, Life child, Table.ForeignKey reference, List<Cell> written) {
-        if (written.stream().anyMatch(Cell::namesItsParent) || !child.isOnlyOwn()) {
+        if (written.stream().anyMatch(Cell::namesItsParent)
+                || child.statements.stream().noneMatch(EarlierReferences::isOwnAndEarly)
+                || !child.isOnlyOwn()) {
             return written;
         }
         Tau entered =

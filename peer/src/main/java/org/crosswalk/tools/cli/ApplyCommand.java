@@ -143,7 +143,7 @@ final class ApplyCommand implements Callable<Integer> {
                             e);
                 }
                 out.printf(
-                        "Copied %s.%s to %s. If %s loses its disk before it has taken this change, 'crosswalk import --upsert' puts those rows back.%n",
+                        "Copied %s.%s to %s. If %s loses its disk before it has taken this change, import from it only the rows that have gone, or that changed-by-recovery.csv lists.%n",
                         peer.name(), table, file, mapping.source());
             }
         }

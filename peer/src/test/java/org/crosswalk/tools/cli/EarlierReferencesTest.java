@@ -38,7 +38,9 @@ class EarlierReferencesTest {
         site.settle();
         for (String peer : List.of("laptop", "north", "south", "west")) {
             String key = List.of("laptop", "north").contains(peer) ? "no" : "id";
-            assertThat(site.rows(peer, "SELECT no, grade FROM student s LEFT JOIN exam ON student = s." + key + " ORDER BY 2"))
+            assertThat(site.rows(
+                            peer,
+                            "SELECT no, grade FROM student s LEFT JOIN exam ON student = s." + key + " ORDER BY 2"))
                     .as(peer)
                     .isEqualTo("[[\"%1$s\",5],[\"%1$s\",6]]".formatted(number));
             assertThat(site.client(peer).status().held()).as(peer).isZero();
