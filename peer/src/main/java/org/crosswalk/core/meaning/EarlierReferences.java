@@ -25,11 +25,11 @@ final class EarlierReferences {
         return item.inputs.stream().anyMatch(EarlierReferences::isOwnAndEarly);
     }
 
-    /** Those formats wrote a truth value as an insert's support. */
+    /** Later formats write a text as an insert's support. That of a row which is taken over is a number in all of them. */
     private static boolean isOwnAndEarly(Statement input) {
         return input.isOwn()
                 && input.claim().exists()
-                && input.claim().support().value() instanceof Value.Bool;
+                && !(input.claim().support().value() instanceof Value.Text);
     }
 
     /** The cells of one reference, each with its note. They are left as they are if they have one, or none can be found. */
