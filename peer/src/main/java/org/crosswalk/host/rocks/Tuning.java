@@ -1,8 +1,5 @@
 package org.crosswalk.host.rocks;
 
-import java.util.Properties;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.DBOptions;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -43,18 +40,8 @@ final class Tuning implements AutoCloseable {
         options = options(Long.getLong("crosswalk.memtableMiB", usualMiB) * MIB);
     }
 
-    /** A batch is sorted, and many kinds of record only grow at their end. So an insert begins its search where the last of its kind has ended. */
-    private static Options withInsertHints() {
-        Properties properties = new Properties();
-        properties.setProperty("memtable_insert_with_hint_prefix_extractor", "capped:1");
-        try (DBOptions usual = new DBOptions();
-                ColumnFamilyOptions hinted = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
-            return new Options(usual, hinted);
-        }
-    }
-
     private Options options(long memtableBytes) {
-        return withInsertHints()
+        return new Options()
                 .setCreateIfMissing(true)
                 .setParanoidChecks(true)
                 // Without its log, RocksDB promises a prefix of the batches after a crash only with this.
