@@ -32,7 +32,9 @@ final class PlainCalls implements CodeTransform {
     private static final Map<String, ClassDesc> STAND_INS = Stream.of(FixedList.class, ShortStream.class)
             .flatMap(type -> Stream.of(type.getDeclaredMethods()))
             .filter(method -> Modifier.isStatic(method.getModifiers()) && Modifier.isPublic(method.getModifiers()))
-            .collect(toMap(PlainCalls::signature, method -> ClassDesc.of(method.getDeclaringClass().getName())));
+            .collect(toMap(
+                    PlainCalls::signature,
+                    method -> ClassDesc.of(method.getDeclaringClass().getName())));
 
     private static final ClassDesc FIXED = ClassDesc.of(FixedList.class.getName());
     private static final ClassDesc OBJECTS = CD_Object.arrayType();
@@ -66,7 +68,9 @@ final class PlainCalls implements CodeTransform {
         boolean isOfTheJdk = OWNERS.contains(call.owner().asInternalName());
         if (isOfTheJdk && STAND_INS.get(name + type.descriptorString()) instanceof ClassDesc standIn) {
             code.invokestatic(standIn, name, type);
-        } else if (name.equals("clone") && owner.isArray() && !owner.componentType().isPrimitive()) {
+        } else if (name.equals("clone")
+                && owner.isArray()
+                && !owner.componentType().isPrimitive()) {
             copyTo(owner, code.dup().arraylength());
         } else if (isOfTheJdk
                 && name.equals("copyOf")

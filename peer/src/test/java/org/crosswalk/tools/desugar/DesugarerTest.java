@@ -249,8 +249,10 @@ class DesugarerTest {
     @Test
     void plainListsAndStreamsGiveTheSameAndCallTheSameInTheSameOrder(@TempDir Path folder) throws Exception {
         Path copy = compareWithItsCopy("org.crosswalk.core.Lists", LISTS, folder);
-        assertThat(methodsThatCall(copy, call -> call.name().equalsString("stream")
-                        && call.owner().asInternalName().startsWith("java/")))
+        assertThat(methodsThatCall(
+                        copy,
+                        call -> call.name().equalsString("stream")
+                                && call.owner().asInternalName().startsWith("java/")))
                 .isEmpty();
     }
 
