@@ -48,6 +48,7 @@ public final class Tables {
     private Map<Tau, Tables> earlier = Map.of();
 
     private Map<Search, Image> merged = Map.of();
+    private Map<Image.Piece, Image> mergedGhosts = Map.of();
     private Map<Rel, Succession> successions = Map.of();
 
     public Tables(Plan plan, World world) {
@@ -186,9 +187,12 @@ public final class Tables {
     }
 
     static boolean contains(List<Image.Piece> parts, Image.Piece other) {
-        return parts.stream()
-                .anyMatch(part ->
-                        part.key().equals(other.key()) && part.life().birth.equals(other.life().birth));
+        for (Image.Piece part : parts) {
+            if (part.life().birth.equals(other.life().birth) && part.key().equals(other.key())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The rows that have had this key, the latest first. */
@@ -216,6 +220,9 @@ public final class Tables {
     }
 
     public Image ghost(Rel rel, Image.Piece ghost) {
+        if (mergedGhosts.get(ghost) instanceof Image known) {
+            return known;
+        }
         List<Image.Piece> parts = new ArrayList<>(List.of(ghost));
         succession(rel)
                 .addEarlierParts(
@@ -224,7 +231,12 @@ public final class Tables {
                                 ? List.of()
                                 : ghosts(
                                         rel, List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left))));
-        return asRead(merged(rel, parts, 1));
+        Image row = asRead(merged(rel, parts, 1));
+        if (isForMappings && parts.size() > 1) {
+            mergedGhosts = mergedGhosts.isEmpty() ? new HashMap<>(4) : mergedGhosts;
+            mergedGhosts.put(ghost, row);
+        }
+        return row;
     }
 
     Image resolved(Image row) {
