@@ -64,12 +64,12 @@ public final class FixedList<E> extends AbstractList<E> implements RandomAccess 
     }
 
     public static List<?> toList(Stream<?> all) {
-        return all instanceof ShortStream ? all.toList() : keeping(all.toArray());
+        return keeping(all.toArray());
     }
 
-    /** Copies as much as fits, and returns the second. */
+    /** Returns the second, which is at least as long. */
     public static Object[] copy(Object[] from, Object[] to) {
-        System.arraycopy(from, 0, to, 0, Math.min(from.length, to.length));
+        System.arraycopy(from, 0, to, 0, from.length);
         return to;
     }
 
