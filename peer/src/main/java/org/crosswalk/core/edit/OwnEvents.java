@@ -200,6 +200,9 @@ final class OwnEvents {
                         stamp,
                         plan.bindings.place(Binding.OFFER),
                         saw(shown.binding.offers(spelled)));
+                if (draft.base != null && draft.rel.naming() != null && !isDrawn) {
+                    fill = fill.referringTo(draft.base.births());
+                }
                 add(
                         plan.bindings,
                         Binding.keyOf(seen),
@@ -488,6 +491,7 @@ final class OwnEvents {
                         !takesOnlyOwn || (cell.route().size() == 1 && !(cell.isCorrection() && draft.leavesOthers())))
                 .filter(cell -> !isOwn || !isRepeatedFromAParent(draft, cell))
                 .filter(cell -> !isOwn || !cell.hasComeHome() || isNumberFromAfar(rel, column, cell))
+                .filter(cell -> !isOwn || rel.isName(column) || !cell.isReturnedFromAParent())
                 .findFirst()
                 .orElse(null);
         if (old == null || old.kind() == Cell.Kind.DEFAULT) {
