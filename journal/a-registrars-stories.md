@@ -44,7 +44,7 @@ Each cell is the number that fail. No author of a fix had used these seeds.
 | `LEDGER` 810113: four new numbers on two peers threw an exception in the engine | the work on ends of visits | Mended |
 | `simulate --only 810159`: the oracle missed a hold | the work on holds | It passes, since the oracle no longer demands that hold |
 | `simulate --only 810093`: it ends right, with over twice the work | no batch alone | Open |
-| `rights` 820049: an undo of a merged row's number loses corrections | the work on entries that part | Open |
+| `rights` 820049: an undo of a merged row's number loses corrections | the work on entries that part | Open then, and [mended since](entries-that-part.md#back-to-the-number-that-joined-them) |
 
 The exception had passed the whole suite in virtual time, and came in one fresh seed of 300. Compiling each batch's files against the earlier jar named its author in a minute.
 

@@ -97,15 +97,56 @@ Of 240 generated histories of two peers, 50 failed before and none after.
 
 The undo of an accepted NULL is refused, but with ids that check read only the own entry, so the other's value stayed away (30539). It now reads all entries.
 
+## A third pass
+
+At 3925fc24, 35 of the 1,000 seeds of `LEDGER --with SHARED` from 900000 failed. The aim was one rule that ends the kind. None was found.
+
+### The refusal that had no way on
+
+About a third of the shrunk failures began with a third peer's number for both entries. Commit ef2f5e23 refuses that, and tells the user to give the number at each campus. It passed 11 of them, and broke only two scenarios.
+But the test of its way on failed: once north has renumbered its entry, south shows a row under the new number, and refuses its own as a duplicate. The third peer's number is the only way to renumber such a student between connected peers. So the refusal was taken back.
+
+### What was cured instead
+
+| cause | cure |
+|---|---|
+| A third peer's number was one mark, named after the oldest entry, and was lost or doubled when they parted later | It is one mark for each entry (`Following.forEachEntry`), and entries with different numbers part. That alone passed 5 of the 11 |
+| A correction is withdrawn from an entry that leaves only by its sender. Until then it showed twice, and a cycle or a name on each exam could make it that entry's own | Each peer gives the entry a tombstone for what also stands in the row that has stayed (`LeftCorrections`). That replaces `Parting.lessLeftBehind`, which only kept it from being sent. It also ended a leak to a limited laptop (`rights` 820028) |
+| The ghost of an exam went on repeating the merged student's name, and a copy by a longer route named the home of the entry that had left | `LeftCorrections.besideAGhost`, `NamedParent.hasParted` |
+| An entry that parts took its campus's corrections of the other along, and an exam the name that had come back to it | `OwnEvents.takenAlong` leaves both |
+| A life keeps the births that have left it. An entry that came back was taken for the other, or found none of its edits | Several small conditions in `Parting`, `Succession`, `Transition` and `Merge`, each with a history |
+| With ids, the entry that had left last was told by when it came under its key, and a code leads to the leaver for a round | `Life.lastNamed`, `Referents.stayer` |
+| An own NULL stopped hiding the other entry's value under a corrected key, or before its origin had accepted it | `Merge.isOwnNull`, `OwnEvents.leaveAcceptedNulls` |
+
+| wrong first form | what happened |
+|---|---|
+| The row that has the former name counts as having stayed | It may have come back later. The tombstone then went to the entry that had stayed |
+| An entry has stayed if it got its name before the child was written | A cascade writes the reference anew, later than the other entry had left |
+| A ghost is silent if its entry is in any larger row | Its tombstones ended a correction that had followed the entry there. Only a row under a taken-back key is |
+| An entry has the edits of every ghost that it has left last | It took the corrections of a merged row that it had parted from |
+
+The ledger now leaves five more cases open, each with its reason in `Ledger` or `Standing`, and expects a NULL to clear only entries that its author saw. It also allows the refusals of swaps and undos that came meanwhile. So the figures below are not all due to these cures.
+
+| seeds | code | fail |
+|---|---|---|
+| 900000 to 900999 | 3925fc24 | 35 |
+| 904000 to 904899 | with marks for each entry and the first tombstones | 20 |
+| 906000 to 906999, and 908000 to 908999 | each after the cures for the batch before | 17, 17 |
+| 910000 to 910999 | likewise | 10 |
+| 920000 to 921999 | 794c5fe4 | 22, of which 15 have a row that two peers have entered |
+
+Every batch was fresh, and had mostly new causes. A design that might end them is to keep each entry in a life of its own for good, and merge only for readers, as rows with ids are. That changes every stored row, and was not tried.
+
 ## What is left
 
 Seeds are those of `LEDGER --with SHARED`.
 
-- A third peer's correction stays on an own row with an id that parts offline, until that peer is back (41077, 41467, 53311).
-- With a flat campus that has entered her too, the name that it repeats on her exams can stay with the wrong entry (41032, 41096).
-- On a diamond, two relays' numbers give one row where there should be two (30584), and an undo can end in a hold (30142).
-- If a third peer has renumbered both entries and the older one's campus types the first number back, the other can go back too (53026, 53093). The third peer's mark names only the older entry, which no longer answers to it, and the other changes sides until the last round.
-- Two campuses each renumber their student to one number, in a table that nothing refers to. A third peer's next number can then leave her under both.
-- A NULL that hid the other campus's grade stops hiding it when a third peer renumbers the student (30425).
+- A third peer's value, note or filled id is written for one entry of a merged row, and found through ghosts. It goes with the wrong one, or is lost, if the entries have had further numbers or one goes back to a former one (53093, 906665, 908058, 908463, 920663, 920866, 921149, 921508, 921796, 921889). A correction that is undone after one entry has ended can come back (902192).
+- An exam that two peers have entered follows its parents as one row, by its first entry (902506, 904854, 906604, 920459, 920505).
+- An exam that was written for both entries goes back to the first number with either (910511). An exam that is moved to the other entry, or corrected while one goes back, can show twice (906988, 921442).
+- If one campus gives its entry the number that a third peer has given to both unheard, the other entry can lose it (920120). That history passed at 3925fc24.
+- On a diamond with ids, the undo of a third peer's number can end in a hold (920028).
+- While a peer is away, a deleted student (908226), a correction (908583) or an exam (910359, 920860) can show under the wrong number. The last passed at 3925fc24, where a cascade wrote the exam for one entry. That lost 902260 for good.
+- Two campuses renumber their student to one number in a table that nothing refers to, and a third peer gives the next. That was reported to leave her under both. It did not in 80 generated scenarios. Without `accept_deletes` her homes keep her, as after any new key for such a row.
 - An offline flat exam for a number that has passed on is held at home, but mappings read its name, so its campus shows that on the new owner's exams. The gathered claim could carry the noted parent, and be dropped where another has the number. That changes what the commonest mapping sends, and does not help a home with ids, so it was not built.
 - A laptop of format 11 that renumbers a visitor logs a delete and an insert. Its campus's regrade of her exam is then listed as orphaned. One of format 14 keeps the regrade. Both were tried by hand, on real peers.
