@@ -141,8 +141,8 @@ Every batch was fresh, and had mostly new causes. A design that might end them i
 
 Seeds are those of `LEDGER --with SHARED`.
 
-- A third peer's value, note or filled id is written for one entry of a merged row, and found through ghosts. It goes with the wrong one, or is lost, if the entries have had further numbers or one goes back to a former one (53093, 906665, 908058, 908463, 920663, 920866, 921149, 921508, 921796, 921889). A correction that is undone after one entry has ended can come back (902192).
-- An exam that two peers have entered follows its parents as one row, by its first entry (902506, 904854, 906604, 920459, 920505).
+- A third peer's value, note or filled id is written for one entry of a merged row, and found through ghosts. It goes with the wrong one, or is lost, if the entries have had further numbers or one goes back to a former one (`a-correction-goes-back-with-the-entry-that-takes-the-first-code`, 908058, 908463, 920663, 920866, 921149, 921508, 921796, 921889). A correction that is undone after one entry has ended can come back (902192).
+- An exam that two peers have entered follows its parents as one row, by its first entry (904854, 906604, 920459, 920505, 920810). That can also end in a hold or a refusal (921226, 921708).
 - An exam that was written for both entries goes back to the first number with either (910511). An exam that is moved to the other entry, or corrected while one goes back, can show twice (906988, 921442).
 - If one campus gives its entry the number that a third peer has given to both unheard, the other entry can lose it (920120). That history passed at 3925fc24.
 - On a diamond with ids, the undo of a third peer's number can end in a hold (920028).
