@@ -196,7 +196,9 @@ record Foundlings(Reading reading) {
                                                 .anyMatch(column -> !last.rel().isReference[column]
                                                         && sent.claim().cell(column) instanceof Cell number
                                                         && number.value().isReal()
-                                                        && !number.value().equals(next.values()[column]))
+                                                        && next.support().cell(column) instanceof Cell other
+                                                        && other.value().isReal()
+                                                        && !number.value().equals(other.value()))
                                         : sent.claim().is(Claim.REKEYED)));
     }
 
