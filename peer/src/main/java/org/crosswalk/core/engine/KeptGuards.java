@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.KeptGuard;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
+import org.crosswalk.core.meaning.WaysBack;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.RowsLetThrough;
@@ -33,10 +35,19 @@ final class KeptGuards {
 
     private final Map<Row, Update> updates = new LinkedHashMap<>(0);
 
+    /**
+     * The starts of corrected rows that a repair takes back. A relay that hears of a late end only while it recovers cannot know what it had let
+     * through, so the host keeps its copy instead.
+     */
+    private final List<Change> takenBack = new ArrayList<>(0);
+
     /** Before a wave's changes are applied. */
-    KeptGuards(Core core, List<Change> changes) {
+    KeptGuards(Core core, List<Change> changes, boolean isRepair) {
         this.core = core;
         for (Change change : changes) {
+            if (isRepair && takesBackACorrectedRow(change)) {
+                takenBack.add(change);
+            }
             if (change.count <= 0 || change.tau.isEdition() || change.kind == Change.COUNT) {
             } else if (change.rel.isGuardOnACycle
                     ? endsAGuard(change)
@@ -50,6 +61,26 @@ final class KeptGuards {
         if (!afterEnds.isEmpty() && ends.keySet().stream().noneMatch(row -> row.rel.isGuardOnACycle)) {
             afterEnds.values().removeIf(rows -> rows.lessUnsettled().isEmpty());
         }
+    }
+
+    private boolean takesBackACorrectedRow(Change change) {
+        return change.count < 0 && change.kind == State.START && !change.tau.isEdition() && !change.rel.isGuardOnACycle
+                && change.body.exists() && change.body.birth().isSome()
+                && rowOf(change).events.stream().anyMatch(edit -> edit.stands() && edit.feed() != change.feed && edit.tau.isAfter(change.tau)
+                        && !edit.body.exists() && edit.body.birth().equals(change.body.birth())
+                        && WaysBack.mayBeTaken(core.plan, change.rel, edit.body, edit.txn));
+    }
+
+    private Row rowOf(Change change) {
+        return core.rows.get(change.rel, core.plan.open(change.row));
+    }
+
+    /** Afterwards: whether it is nowhere here, not even as a ghost or under another key. */
+    private boolean hasNeverCome(Change start) {
+        Tau birth = start.body.birth();
+        return Stream.concat(Stream.of(rowOf(start)), core.rows.find(start.rel.byBirth, List.of(start.body.identity()), null, Integer.MAX_VALUE).stream())
+                .flatMap(row -> row.state().lives(row.rel).stream())
+                .noneMatch(life -> life.births().has(birth));
     }
 
     private static boolean endsAGuard(Change change) {
@@ -108,23 +139,28 @@ final class KeptGuards {
     }
 
     boolean isEmpty() {
-        return afterEnds.isEmpty() && updates.isEmpty();
+        return afterEnds.isEmpty() && updates.isEmpty() && takenBack.isEmpty();
     }
 
     /** Afterwards: a start and an end for each row or value that has gone. */
     List<Change> toLog() {
         afterEnds.values().removeIf(rows -> !rows.isOneTakenBack());
         updates.values().removeIf(update -> !update.rows.isOneTakenBack());
+        takenBack.removeIf(start -> !hasNeverCome(start));
         if (isEmpty()) {
             return List.of();
         }
         // A copy that is kept needs the guards for its way home.
-        boolean keepsACopy = afterEnds.keySet().stream().anyMatch(row -> !row.rel.isGuardOnACycle);
+        boolean keepsACopy = !takenBack.isEmpty() || afterEnds.keySet().stream().anyMatch(row -> !row.rel.isGuardOnACycle);
         ends.keySet().removeIf(row -> !afterEnds.containsKey(row) && !(keepsACopy && row.rel.isGuardOnACycle));
         List<Change> changes = new ArrayList<>();
         Tau now = core.clock.forEdition();
         ends.forEach((row, end) -> changes.addAll(keepRow(row, end, formerEnds.getOrDefault(row, now))));
         updates.forEach((row, update) -> changes.addAll(keepValues(row, update, now)));
+        for (Change start : takenBack) {
+            Claim kept = KeptGuard.of(start.rel, start.body);
+            changes.addAll(Change.between(rowOf(start), kept, start.tau, kept.ended(false), now));
+        }
         return changes;
     }
 

@@ -39,7 +39,6 @@ public final class Gate implements Pages.Listener {
     private final StaleRows staleRows;
     private final HiddenRelatives hiddenRelatives;
     private final ReturningRows returningRows;
-    private final Carriers carriers = new Carriers();
     private final WaveTable waves;
     private final Precedence precedence;
     private final Completeness completeness;
@@ -181,10 +180,6 @@ public final class Gate implements Pages.Listener {
         return hiddenRelatives;
     }
 
-    Carriers carriers() {
-        return carriers;
-    }
-
     ReturningRows returningRows() {
         return returningRows;
     }
@@ -206,14 +201,6 @@ public final class Gate implements Pages.Listener {
                 .forEach(stamp -> amend(stamp, write -> write.needs().add(main)));
         if (!arrival.undoneEchoes().isEmpty()) {
             wake(main);
-        }
-        for (Tau carried : carriers.carriedBy(main)) {
-            if (hasWrites(carried) && !writesOf(carried).getFirst().needs().contains(main)) {
-                amend(carried, write -> write.needs().add(main));
-            }
-        }
-        if (mainWaits) {
-            arrival.main().needs().addAll(carriers.of(main));
         }
         for (PendingWrite write : arrival.writes()) {
             write.saveParts(batch);
@@ -373,7 +360,6 @@ public final class Gate implements Pages.Listener {
         for (OpenWave wave : decision.ready(nowMs, isRecovering, hadShown)) {
             waves.admit(wave);
             precedence.admitted(wave);
-            carriers.admitted(wave.stamp);
             completeness.admitted(wave);
             wave.writes.forEach(write -> write.delete(batch));
             shown.addAll(wave.writes);
