@@ -78,10 +78,14 @@ class TermTest {
         assertThat(term.breaches).isEmpty();
     }
 
-    /** An offline laptop's enrolment brings one exam of a sheet to a relay before the sheet's own wave does. */
-    @Test
-    void aSheetIsWholeIfAnOlderEnrolmentCarriesAPartAhead() {
-        Term term = Term.play(settings(Registries.SHAPES, ALL_FAULTS, 40, 10, Integer.MAX_VALUE), 820038);
+    /**
+     * In the first two, an older wave brings an exam to a relay before its sheet's own wave does. In the third, a correction names a student by a
+     * number that she has left in a hidden wave. No script has repeated these.
+     */
+    @ParameterizedTest
+    @ValueSource(longs = {820038, 980035, 980033})
+    void aWaveShowsOnlyWithThoseThatItRestsOn(long seed) {
+        Term term = Term.play(settings(Registries.SHAPES, ALL_FAULTS, 40, 10, Integer.MAX_VALUE), seed);
 
         assertThat(term.breaches).isEmpty();
     }
