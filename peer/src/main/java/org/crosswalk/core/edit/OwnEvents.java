@@ -200,6 +200,9 @@ final class OwnEvents {
                         stamp,
                         plan.bindings.place(Binding.OFFER),
                         saw(shown.binding.offers(spelled)));
+                if (draft.base != null && draft.rel.naming() != null && !isDrawn) {
+                    fill = fill.referringTo(draft.base.births());
+                }
                 add(
                         plan.bindings,
                         Binding.keyOf(seen),
@@ -484,9 +487,11 @@ final class OwnEvents {
                         || (isOwn && draft.goesWithAParentThatLeaves)
                         || (isOwn && rel.naming() != null && !draft.hasTyped(rel.naming())));
         Cell old = base.cells().get(column).stream()
-                .filter(cell -> !takesOnlyOwn || cell.route().size() == 1)
+                .filter(cell ->
+                        !takesOnlyOwn || (cell.route().size() == 1 && !(cell.isCorrection() && draft.leavesOthers())))
                 .filter(cell -> !isOwn || !isRepeatedFromAParent(draft, cell))
                 .filter(cell -> !isOwn || !cell.hasComeHome() || isNumberFromAfar(rel, column, cell))
+                .filter(cell -> !isOwn || rel.isName(column) || !cell.isReturnedFromAParent())
                 .findFirst()
                 .orElse(null);
         if (old == null || old.kind() == Cell.Kind.DEFAULT) {
@@ -611,6 +616,9 @@ final class OwnEvents {
         return rows.get(rel, seen.key()).state().live(rel) instanceof Life present
                         && !present.births().has(seen.life().birth())
                         && seen.life().births().has(present.birth())
+                        && seen.life().statements().stream()
+                                .noneMatch(support -> support.isOwn()
+                                        && !support.claim().homes().isEmpty())
                 ? present.birth()
                 : seen.life().ownBirth();
     }
