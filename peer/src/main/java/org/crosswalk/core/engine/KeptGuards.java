@@ -64,11 +64,19 @@ final class KeptGuards {
     }
 
     private boolean takesBackACorrectedRow(Change change) {
-        return change.count < 0 && change.kind == State.START && !change.tau.isEdition() && !change.rel.isGuardOnACycle
-                && change.body.exists() && change.body.birth().isSome()
-                && rowOf(change).events.stream().anyMatch(edit -> edit.stands() && edit.feed() != change.feed && edit.tau.isAfter(change.tau)
-                        && !edit.body.exists() && edit.body.birth().equals(change.body.birth())
-                        && WaysBack.mayBeTaken(core.plan, change.rel, edit.body, edit.txn));
+        return change.count < 0
+                && change.kind == State.START
+                && !change.tau.isEdition()
+                && !change.rel.isGuardOnACycle
+                && change.body.exists()
+                && change.body.birth().isSome()
+                && rowOf(change).events.stream()
+                        .anyMatch(edit -> edit.stands()
+                                && edit.feed() != change.feed
+                                && edit.tau.isAfter(change.tau)
+                                && !edit.body.exists()
+                                && edit.body.birth().equals(change.body.birth())
+                                && WaysBack.mayBeTaken(core.plan, change.rel, edit.body, edit.txn));
     }
 
     private Row rowOf(Change change) {
@@ -78,7 +86,12 @@ final class KeptGuards {
     /** Afterwards: whether it is nowhere here, not even as a ghost or under another key. */
     private boolean hasNeverCome(Change start) {
         Tau birth = start.body.birth();
-        return Stream.concat(Stream.of(rowOf(start)), core.rows.find(start.rel.byBirth, List.of(start.body.identity()), null, Integer.MAX_VALUE).stream())
+        return Stream.concat(
+                        Stream.of(rowOf(start)),
+                        core
+                                .rows
+                                .find(start.rel.byBirth, List.of(start.body.identity()), null, Integer.MAX_VALUE)
+                                .stream())
                 .flatMap(row -> row.state().lives(row.rel).stream())
                 .noneMatch(life -> life.births().has(birth));
     }
@@ -151,7 +164,8 @@ final class KeptGuards {
             return List.of();
         }
         // A copy that is kept needs the guards for its way home.
-        boolean keepsACopy = !takenBack.isEmpty() || afterEnds.keySet().stream().anyMatch(row -> !row.rel.isGuardOnACycle);
+        boolean keepsACopy =
+                !takenBack.isEmpty() || afterEnds.keySet().stream().anyMatch(row -> !row.rel.isGuardOnACycle);
         ends.keySet().removeIf(row -> !afterEnds.containsKey(row) && !(keepsACopy && row.rel.isGuardOnACycle));
         List<Change> changes = new ArrayList<>();
         Tau now = core.clock.forEdition();
