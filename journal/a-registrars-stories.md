@@ -69,7 +69,7 @@ The commands are those of [the earlier record](promises-of-identity.md#the-recor
 The two checkers are `WaitsNameAbsentPeers` and `ConnectedPeersGoOn`. Sheets showed up to 22 s late, and their waits named connected peers. Both times a restart or a split had just ended, and two wiped peers were recovering. Nothing was lost, split or out of order.
 Twelve seeds pass in virtual time. That and the two quieter runs point to a lack of processor. They do not prove it, since a seed does not fix the timing of real processes.
 
-**The two failures of d1e74426 are not traced.** In the week, an enrolment brought a student's exams to a campus with their former grades. Two regrades that a third peer had made just before it followed 1.1 s later, in a step that named the enrolment again, and neither regrade.
+**The two failures of d1e74426.** The first has been [traced and cured](terms-that-failed.md) since, and the second has not. In the week, an enrolment brought a student's exams to a campus with their former grades. Two regrades that a third peer had made just before it followed 1.1 s later, in a step that named the enrolment again, and neither regrade.
 The term's seed passed once at fdfa3405, with other timing and another story, so it is not known whether that is a regression. Forty seeds of `term` in virtual time fail as before, and none for `stopped`.
 
 **A p99 of "never".** The audited week timed a delivery as never shown whenever no step had named it, also in the gap of a wiped peer's stream, where the audit then finds its values. The timings now follow the audit, and time such an edit by its other registries.

@@ -53,10 +53,15 @@ An enrolment's delete ends all its copies at once, and the exams leave route by 
 | **The same, only if the row cannot outlast the enrolment** | Chosen (`EndingVisit`). All its supports came through the campus, and every mapping into that names the campus |
 
 That last test goes by the campus's name in the mappings, or else by the guard itself: each mapping into the campus reads a copy of that row, and chooses it by the same constants and columns (`2-a-correction-that-crosses-half-an-end-*-codes`).
-It must not be looser, since a way back that is closed on purpose may carry nothing (`1-a-closed-way-back-*`). So the old behaviour stays where campuses spell the guard differently, or a condition chooses it. It also stays where the visit ends by a new value, which need not win at every peer.
+It must not be looser, since a way back that is closed on purpose may carry nothing (`1-a-closed-way-back-*`). So it does not apply where campuses spell the guard differently, or a condition chooses it, or the visit ends by a new value, which need not win at every peer.
 
 We argued that promise 2 allows that: the correction needs two transactions, and appears with the later. The second reader refused this, since the end has shown at home long before, and something can be done.
 A refusal at the author would not do it: a laptop's own way back has no guard, and a relay can be in that state when the author is not. What would is an answer that counts as stuck for as long as the end is, from whichever peer the correction comes to rest at. That is not built.
+
+**Those cases are now closed by the log.** No pure function can tell half an end from a way back that is closed on purpose, but a peer knows what its readers have seen.
+If a correction finds no way back, and the readers still see one whose end is pending, the peer logs that the guard was there for it (`KeptWaysBack`). It needs no new record, and nothing waits.
+Writing the scenarios showed the other order too: a correction had got home, and half of an earlier end took it back for as long as a campus was away. `RowsLetThrough` now counts a correction that was sent back like a row that was let through.
+All four scenarios with `half` in their names that failed before pass. No random judge draws such mappings.
 
 ## Promise 2 against promise 5
 
@@ -133,8 +138,7 @@ So the first is reproduced as it was described, but we cannot show that the run 
 
 | what shows | cause |
 |---|---|
-| A transaction that shows is held again, and listed (12279) | A late part rests on a transaction that is itself held, until a hidden wave brings or ends some row. Only a direct parent is waited for |
-| The same, so that a struck exam is back (13388) | A late delete makes that strike the end of a course. The laptop's own exams need the course, and what brings it back is stuck |
+| `stopped` after a new code, with offerings on a diamond (`simulate --only 810010`) | An offering is both a child and a parent. Its reference comes as a correction by two routes, and `OtherRoutes` passes each to the other's copy in turn, so that only the route flips. The shrunk case, `a-laptop-repeats-exams-of-a-recoded-course`, takes back no claim more than five times |
 | A laptop that loses its disk while a link is cut lacks an exam for a while (13249) | The wave had shown when it was settled. A power cut at its sealer made it stuck again, and `ShownWaves` notes only those that are stuck when they show |
 
-A stuck exam with other credits and a large outage that a stranger does not list are [as they were](hidden-context.md#open). We found no cure beyond those that were rejected there.
+Seeds 12279 and 13388 are [cured](terms-that-failed.md). A stuck exam with other credits and a large outage that a stranger does not list are [as they were](hidden-context.md#open). We found no cure beyond those that were rejected there.

@@ -80,7 +80,7 @@ class TermTest {
 
     /**
      * In the first two, an older wave brings an exam to a relay before its sheet's own wave does. In the third, a correction names a student by a
-     * number that she has left in a hidden wave. No script has repeated these.
+     * number that she has left in a hidden wave. No short script repeats these.
      */
     @ParameterizedTest
     @ValueSource(longs = {820038, 980035, 980033})
