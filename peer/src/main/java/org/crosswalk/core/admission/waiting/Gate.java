@@ -199,7 +199,8 @@ public final class Gate implements Pages.Listener {
                         amend(setback.txn(), write -> write.setbacks().add(setback)));
         arrival.undoneEchoes()
                 .forEach(stamp -> amend(stamp, write -> write.needs().add(main)));
-        arrival.needsOfOthers().forEach((stamp, need) -> amend(stamp, write -> write.needs().add(need)));
+        arrival.needsOfOthers()
+                .forEach((stamp, need) -> amend(stamp, write -> write.needs().add(need)));
         if (!arrival.undoneEchoes().isEmpty()) {
             wake(main);
         }
