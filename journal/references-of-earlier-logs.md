@@ -26,6 +26,12 @@ Four of the first 35 stories differed, and shrank to two or three edits. The vis
 - Only inserts of format 14 and earlier are looked at, and rows that were taken over, whose support does not tell its format. Leaving those out failed a story in which a laptop had renumbered her before the upgrade. The first form looked at every reference without a note, which would have made each new exam read its gathered course.
 
 **Costs.** The upgrade sends each own row with a reference once more. Each is listed as a reader of its parents, so a parent's new key or other read value steps those old rows. Neither was measured at full size.
+Three campuses and a laptop with 200 students, 600 enrolments and 2,000 exams were upgraded in virtual time, once each way, on an overloaded machine. The second line has the other changes of format 17 too.
+
+| upgrade from ddbad5c7 | changes sent | stored afterwards | processor |
+|---|---|---|---|
+| to format 16 | 25,220 | 13.2 MB | 9.2 s |
+| with the notes | 38,420 | 16.6 MB | 12.2 s |
 
 **What is left.** A row that two peers have entered gets no note, and neither does another peer's move of it before the upgrade.
 
