@@ -23,6 +23,7 @@ Four of the first 35 stories differed, and shrank to two or three edits. The vis
 - The patch is flagged, or each such row would count as moved.
 - If nobody had the number then, the note is that of its last ghost. Such an exam was entered while the end of the visit was held. This was the story that had been seen, and the one difference in the first 236 stories with the cure.
 - If the insert's support had seen another parent than the one that has the number in the order of stamps, there is no note. That child stays held, and is not given to the wrong student.
+- Format 14 pinned another peer's exam to its student's id at a swap. With the author's note beside it, the next swap chased that pin until the last round, and the exam was gone: the cure's own regression, found by the same stories once they had swaps. Giving the pin the note too did not help, since a cascade is still sent home. Such a pin in a key no longer counts.
 - Only inserts of format 14 and earlier are looked at, and rows that were taken over, whose support does not tell its format. Leaving those out failed a story in which a laptop had renumbered her before the upgrade. The first form looked at every reference without a note, which would have made each new exam read its gathered course.
 
 **Costs.** The upgrade sends each own row with a reference once more. Each is listed as a reader of its parents, so a parent's new key or other read value steps those old rows. Neither was measured at full size.

@@ -34,10 +34,12 @@ final class EarlierReferences {
 
     /** The cells of one reference, each with its note. They are left as they are if they have one, or none can be found. */
     static List<Cell> noted(Speaker speaker, Life child, Table.ForeignKey reference, List<Cell> written) {
-        if (written.stream().anyMatch(Cell::namesItsParent)
-                || child.statements.stream().noneMatch(EarlierReferences::isOwnAndEarly)
-                || !child.isOnlyOwn()) {
+        if (written.stream().anyMatch(Cell::namesItsParent)) {
             return written;
+        } else if (child.statements.stream().noneMatch(EarlierReferences::isOwnAndEarly) || !child.isOnlyOwn()) {
+            return written.size() == 1 && written.getFirst().verb() == Cell.Verb.CASCADE
+                    ? withoutThePin(speaker, child, reference.columns().getFirst(), written.getFirst())
+                    : written;
         }
         Tau entered =
                 written.stream().map(Cell::age).reduce(child.since, Tau::max).txn();
@@ -59,6 +61,21 @@ final class EarlierReferences {
             return written;
         }
         return written.stream().map(cell -> cell.referringTo(births)).toList();
+    }
+
+    /**
+     * Those formats pinned another peer's child to its parent's id when its name passed on. In a key, such a cascade would chase the author's
+     * note. So the reference counts as its author wrote it.
+     */
+    private static List<Cell> withoutThePin(Speaker speaker, Life child, int column, Cell cascade) {
+        int place = speaker.rel.keyPlace[column];
+        return List.of(child.statements.stream()
+                .filter(_ -> place >= 0 && !speaker.key.get(place).isReal())
+                .map(Statement::claim)
+                .map(support -> support.support().asKey(speaker.key, place))
+                .filter(Cell::namesItsParent)
+                .findFirst()
+                .orElse(cascade));
     }
 
     /** If no row had those values, the author saw one whose end was held or still on its way. */

@@ -129,7 +129,7 @@ final class Referents {
                         speaker.key,
                         List.of(new Value.Int(rel.index), Value.NULL),
                         0,
-                        speaker.source(~child.birth.hash()),
+                        speaker.source(~child.birth.hash() + (follows ? 0 : 1)),
                         Claim.patch(child.birth, follows ? Claim.FOLLOWS : EarlierReferences.ONLY_NOTES, cells)));
             }
         }
