@@ -136,8 +136,10 @@ final class Flight {
             }
             if (last == RUNNING) {
                 lane.record(effect, Latencies.NEVER, Latencies.NEVER);
+                lane.periods.record(dueNanos, Latencies.NEVER);
             } else if (last != EXCUSED) {
                 lane.record(effect, last - answeredNanos, last - dueNanos);
+                lane.periods.record(dueNanos, last - dueNanos);
                 lane.slowestByOrigin.merge(origin, last - dueNanos, Math::max);
                 lane.lastEndNanos = Math.max(lane.lastEndNanos, last);
                 if (last - dueNanos > Lane.PROMISED.toNanos()) {

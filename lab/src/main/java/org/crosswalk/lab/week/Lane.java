@@ -29,6 +29,7 @@ final class Lane {
     final Map<Integer, Long> slowestByOrigin = new HashMap<>();
 
     final SlowestEdits slowestEdits = new SlowestEdits();
+    final Periods periods = new Periods();
 
     volatile long lastEndNanos = Long.MIN_VALUE;
 

@@ -129,6 +129,7 @@ final class LiveRun {
         }
         Schedule schedule = new Schedule(registers, options.rate, random);
         long start = System.nanoTime();
+        live.periods.beginAt(start);
         int second = 0;
         for (; second < options.seconds || troubles.stream().anyMatch(Trouble::needsMoreLoad); second++) {
             for (Trouble trouble : troubles) {
@@ -199,6 +200,7 @@ final class LiveRun {
         report.figure("shown everywhere, from then", live.shown.summary());
         live.shownByKind.forEach((kind, latencies) -> report.figure("  " + kind.label, latencies.summary()));
         report.figure("shown everywhere, from when due", live.shownSinceDue.summary());
+        live.periods.report(report);
         if (options.audit) {
             judgeTimeAfterFaults(absences);
         } else if (live.shownSinceDue.exceeds(Lane.PROMISED)) {
