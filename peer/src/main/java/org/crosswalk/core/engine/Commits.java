@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
 import org.crosswalk.core.admission.waiting.Arrival;
+import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.request.Memo;
@@ -14,7 +15,6 @@ import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
-import org.crosswalk.core.upgrade.names.OldIds;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Signature;
@@ -160,9 +160,20 @@ final class Commits {
                 done.request().memo(),
                 done.request().signature(),
                 done.request().terms().more());
+        keepWaysBack(stamp, done.changes(), firing);
         core.jobs.fireOwn(firing, stamp, done.changes().size());
         return new Outcome.Committed(
                 core.plan.name(stamp), stamp.sortable(), done.request().generated());
+    }
+
+    /** What is kept goes out with the transaction, and shows here like its echo. */
+    private void keepWaysBack(Tau stamp, List<Change> changes, Firing firing) {
+        List<Change> kept = KeptWaysBack.toLog(core, changes);
+        if (!kept.isEmpty()) {
+            Arrival arrival = new Arrival(core.gate, core.replay, stamp, Arrival.Kind.REMOTE, 0);
+            KeptCorrections.keep(core, kept, arrival, firing);
+            core.gate.file(arrival, true);
+        }
     }
 
     /** Runs a transaction that has been acknowledged already. It cannot be refused, only held. */

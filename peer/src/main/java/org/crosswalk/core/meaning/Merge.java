@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -89,7 +91,11 @@ final class Merge {
                 if (!isRestated(witness, column, said) && !isCleared(column, said.age(), parts)) {
                     typed.add(said);
                 }
-            } else if (said.saw().isNone() || !onlyNamesAnEntry(rel, witness, witnesses, column)) {
+            } else if (witness.statement().isOwnUnderACorrectedKey() && isOwnNull(said)) {
+                typed.add(said.before(null));
+                hear(rel, said.next(), cells);
+            } else if ((said.saw().isNone() || !onlyNamesAnEntry(rel, witness, witnesses, column))
+                    && !(said.isInsert() && witness.statement().isOfAFormerOwner(rel, witnesses))) {
                 hear(rel, said, cells);
             }
         }
@@ -112,7 +118,19 @@ final class Merge {
                         && !countsLate(said, part, parts, isOwn && !isSaidAgain(said, part, column))) {
                     said = said.next();
                 }
-                hear(rel, said, cells);
+                if (said != null
+                        && p > 0
+                        && !isOwn
+                        && said.isReturnedFromAParent()
+                        && !part.life().isLive()
+                        && Sameness.haveOtherParents(parts.getFirst().life(), part.life())) {
+                    // A child that has been moved brings nothing of its former parent to the next.
+                    continue;
+                }
+                boolean isOutdated = said != null
+                        && rel.isName(column)
+                        && wasRenamedSince(new Mark(patch.birth(), column, said), parts, witnesses);
+                hear(rel, isOutdated ? requireNonNull(said).replaced() : said, cells);
             }
             for (Mark mark : part.life().marks) {
                 if (mark.column() == column
@@ -123,7 +141,7 @@ final class Merge {
                                             && (wasLeft(mark, parts, witnesses)
                                                     || wasRenamedSince(mark, parts, witnesses))
                                     ? mark.cell().replaced().seeingOnly(Tau.NONE)
-                                    : mark.cell());
+                                    : withRepeatedParents(mark, part, witnesses));
                 }
             }
         }
@@ -131,6 +149,8 @@ final class Merge {
             if (cells.get(i) instanceof Cell tombstone && tombstone.isTombstone()) {
                 cells.removeIf(cell ->
                         cell.age().equals(tombstone.age()) && cell.route().covers(tombstone.route()));
+                // Only a placeholder's fills have no support. See StrayFills.
+                typed.removeIf(fill -> witnesses.isEmpty() && fill.age().equals(tombstone.age()));
                 i = -1;
             }
         }
@@ -163,6 +183,32 @@ final class Merge {
             }
         }
         return cells.size() == 1 ? List.of(cells.get(0)) : cells;
+    }
+
+    /** It goes on hiding the values of other entries that have come to the same key. */
+    private static boolean isOwnNull(Cell cell) {
+        return cell.kind() == Cell.Kind.NULL && !cell.isInsert() && cell.route().size() == 1;
+    }
+
+    /** A source enters a child anew when one of its parents gets a number. That repeats the parent which a move here had replaced, and is no news. */
+    private static Cell withRepeatedParents(Mark move, Image.Piece part, List<Image.Witness> witnesses) {
+        Cell cell = move.cell();
+        if (cell.namesItsParent()
+                && cell.verb() == Cell.Verb.CORRECTION
+                && !part.life().isLive()
+                && part.life().statements.getFirst().claim().cell(move.column()) instanceof Cell replaced) {
+            for (Image.Witness now : witnesses) {
+                if (now.claim().is(Claim.MOVED)
+                        && now.claim().birth().equals(move.birth())
+                        && now.claim().cell(move.column()) instanceof Cell stated
+                        && stated.isInsert()
+                        && stated.namesItsParent()
+                        && stated.parent().equals(replaced.parent())) {
+                    cell = cell.seeing(stated.age());
+                }
+            }
+        }
+        return cell;
     }
 
     /** A child that names its parent says nothing of what that is called. */

@@ -48,6 +48,8 @@ public final class Tables {
     private Map<Tau, Tables> earlier = Map.of();
 
     private Map<Search, Image> merged = Map.of();
+    private Map<Image.Piece, Image> mergedGhosts = Map.of();
+    private Map<Rel, Succession> successions = Map.of();
 
     public Tables(Plan plan, World world) {
         this(plan, world, false);
@@ -149,7 +151,7 @@ public final class Tables {
             parts.sort(Comparator.comparing(part -> part.life().since));
         }
         int stating = parts.size();
-        Succession succession = new Succession(world, rel);
+        Succession succession = succession(rel);
         List<Image.Piece> named = rel.naming != null && spellings.size() > 1 ? ghosts(rel, key) : List.of();
         succession.addEarlierParts(parts, rel.naming != null ? named : ghosts);
         assert Sameness.inheritsNothingDeleted(parts) : "a deleted row's edits pass to another";
@@ -157,6 +159,14 @@ public final class Tables {
             succession.addWhatHiddenRowsHear(parts, hiddenNamesakes(rel, named, parts, stating));
         }
         return merged(rel, parts, stating);
+    }
+
+    private Succession succession(Rel rel) {
+        if (!isForMappings) {
+            return new Succession(world, rel);
+        }
+        successions = successions.isEmpty() ? new HashMap<>(4) : successions;
+        return successions.computeIfAbsent(rel, _ -> new Succession(world, rel));
     }
 
     /** A hidden row may have had this one's id, and got another name since. */
@@ -177,9 +187,12 @@ public final class Tables {
     }
 
     static boolean contains(List<Image.Piece> parts, Image.Piece other) {
-        return parts.stream()
-                .anyMatch(part ->
-                        part.key().equals(other.key()) && part.life().birth.equals(other.life().birth));
+        for (Image.Piece part : parts) {
+            if (part.life().birth.equals(other.life().birth) && part.key().equals(other.key())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The rows that have had this key, the latest first. */
@@ -207,15 +220,23 @@ public final class Tables {
     }
 
     public Image ghost(Rel rel, Image.Piece ghost) {
+        if (mergedGhosts.get(ghost) instanceof Image known) {
+            return known;
+        }
         List<Image.Piece> parts = new ArrayList<>(List.of(ghost));
-        new Succession(world, rel)
+        succession(rel)
                 .addEarlierParts(
                         parts,
                         rel.naming == null
                                 ? List.of()
                                 : ghosts(
                                         rel, List.of(binding.localAt(ghost.key().getFirst(), ghost.life().left))));
-        return asRead(merged(rel, parts, 1));
+        Image row = asRead(merged(rel, parts, 1));
+        if (isForMappings && parts.size() > 1) {
+            mergedGhosts = mergedGhosts.isEmpty() ? new HashMap<>(4) : mergedGhosts;
+            mergedGhosts.put(ghost, row);
+        }
+        return row;
     }
 
     Image resolved(Image row) {

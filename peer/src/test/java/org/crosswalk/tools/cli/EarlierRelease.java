@@ -20,7 +20,8 @@ enum EarlierRelease {
     FORMAT_12("add9c172"),
     FORMAT_13("57ca0f9c"),
     FORMAT_14("ddbad5c7"),
-    FORMAT_15("7673e4d9");
+    FORMAT_15("7673e4d9"),
+    FORMAT_16("3925fc24");
 
     private final String commit;
 
@@ -56,6 +57,11 @@ enum EarlierRelease {
     /** What {@code make-ids.sh} has entered, from format 14 on. */
     Site unpackIds(Path folder) throws IOException {
         return unpack(commit + "-ids.zip", folder);
+    }
+
+    /** What {@code make-references.sh} has entered, for format 14 alone. */
+    Site unpackReferences(Path folder) throws IOException {
+        return unpack(commit + "-references.zip", folder);
     }
 
     /** Gives the peers free ports. */

@@ -38,6 +38,8 @@ public final class Gate implements Pages.Listener {
     private final NoticeWriter noticeWriter;
     private final StaleRows staleRows;
     private final HiddenRelatives hiddenRelatives;
+    private final ReturningRows returningRows;
+    private final Carriers carriers = new Carriers();
     private final WaveTable waves;
     private final Precedence precedence;
     private final Completeness completeness;
@@ -63,10 +65,19 @@ public final class Gate implements Pages.Listener {
         noticeWriter = new NoticeWriter(plan, rows, guards, constants, facts, this::isUnsettled);
         staleRows = new StaleRows(plan, rows, constants);
         hiddenRelatives = new HiddenRelatives(plan, rows, visibility);
+        returningRows = new ReturningRows(plan, rows, visibility, staleRows, hiddenRelatives);
         waves = new WaveTable(plan, batch);
         precedence = new Precedence(waves, visibility, pages);
         completeness = new Completeness(
-                plan, batch, pages, constants, facts, openGuards, staleRows, new RemovalChecks(plan, rows, visibility));
+                plan,
+                batch,
+                pages,
+                constants,
+                facts,
+                openGuards,
+                staleRows,
+                new RemovalChecks(plan, rows, visibility),
+                returningRows);
         decision = new Decision(waves, precedence, completeness, pages);
         load();
     }
@@ -101,7 +112,7 @@ public final class Gate implements Pages.Listener {
 
     /** Whether another peer's transaction has yet to have its turn here. */
     public boolean isOpen(Tau stamp) {
-        return stamp.clock() > 1
+        return stamp.isDated()
                 && stamp.origin() != plan.self
                 && (!pages.isSealed(stamp)
                         || (waves.get(stamp) instanceof OpenWave wave && !wave.hasShown)
@@ -111,6 +122,11 @@ public final class Gate implements Pages.Listener {
     /** Whether it is unsealed or stuck, or waits here. */
     boolean isUnsettled(Tau txn) {
         return !pages.isSealed(txn) || pages.isStuck(txn) || waves.get(txn) != null;
+    }
+
+    /** Whether all of its own wave has arrived everywhere. It may still wait here. */
+    boolean isSettled(Tau txn) {
+        return pages.isSealed(txn) && !pages.isStuck(txn);
     }
 
     /** That may read many from the store. */
@@ -165,6 +181,14 @@ public final class Gate implements Pages.Listener {
         return hiddenRelatives;
     }
 
+    Carriers carriers() {
+        return carriers;
+    }
+
+    ReturningRows returningRows() {
+        return returningRows;
+    }
+
     StaleRows staleRows() {
         return staleRows;
     }
@@ -182,6 +206,14 @@ public final class Gate implements Pages.Listener {
                 .forEach(stamp -> amend(stamp, write -> write.needs().add(main)));
         if (!arrival.undoneEchoes().isEmpty()) {
             wake(main);
+        }
+        for (Tau carried : carriers.carriedBy(main)) {
+            if (hasWrites(carried) && !writesOf(carried).getFirst().needs().contains(main)) {
+                amend(carried, write -> write.needs().add(main));
+            }
+        }
+        if (mainWaits) {
+            arrival.main().needs().addAll(carriers.of(main));
         }
         for (PendingWrite write : arrival.writes()) {
             write.saveParts(batch);
@@ -341,6 +373,7 @@ public final class Gate implements Pages.Listener {
         for (OpenWave wave : decision.ready(nowMs, isRecovering, hadShown)) {
             waves.admit(wave);
             precedence.admitted(wave);
+            carriers.admitted(wave.stamp);
             completeness.admitted(wave);
             wave.writes.forEach(write -> write.delete(batch));
             shown.addAll(wave.writes);
