@@ -24,10 +24,8 @@ final class Tick {
 
     private static final double QUEUED_WHEN_FREE = 0.1;
 
-    private static final double QUEUED_WHEN_CROWDED = 3.3;
-
-    /** It grows slowly at first: with a third of the cores idle, threads already queue half as long as they run, and a transaction meets some 18 ticks. */
-    private static final double STEEPNESS = 1.7;
+    /** The tick grows evenly up to here. Each peer's measure is noisy, so a steeper end makes stragglers. See journal/what-a-turn-is-worth.md. */
+    private static final double QUEUED_WHEN_CROWDED = 7.2;
 
     private final Path scheduler;
     private boolean hasRead;
@@ -68,6 +66,6 @@ final class Tick {
         queuedNs = queued;
         double share = latelyQueuedNs / Math.max(LEAST_RUN_NS, latelyRanNs);
         double crowding = (share - QUEUED_WHEN_FREE) / (QUEUED_WHEN_CROWDED - QUEUED_WHEN_FREE);
-        lengthNs = (long) (LONGEST_NS * Math.pow(Math.clamp(crowding, 0, 1), STEEPNESS));
+        lengthNs = (long) (LONGEST_NS * Math.clamp(crowding, 0, 1));
     }
 }

@@ -32,6 +32,12 @@ class TickTest {
     }
 
     @Test
+    void itGrowsEvenlyWithTheQueue() throws IOException {
+        assertThat(after(20, 100, 110)).isBetween(25 * MS, 30 * MS);
+        assertThat(after(20, 100, 310)).isBetween(75 * MS, 90 * MS);
+    }
+
+    @Test
     void anIdlePeerHasNoneEvenInACrowd() throws IOException {
         assertThat(after(5, 50, 400)).isPositive();
         nowMs += 60_000;
