@@ -29,7 +29,8 @@ final class Periods {
 
     void report(Report report) {
         for (Map.Entry<Long, Latencies> period : byFirstSecond.entrySet()) {
-            report.figure("  due from second " + period.getKey(), period.getValue().summary());
+            report.figure(
+                    "  due from second " + period.getKey(), period.getValue().summary());
         }
     }
 }

@@ -52,6 +52,15 @@ class SharesTest {
     }
 
     @Test
+    void aPeerExpectsItsPartOfTheCoresByWhatItHasStored() {
+        stored.putAll(Map.of("p7", 900 * MIB, "p8", 100 * MIB));
+        Shares shares = shares();
+
+        assertThat(shares.options("p8", WITH_A_CACHE)).contains(Standing.expecting(0.6));
+        assertThat(shares.options("p1", WITH_A_CACHE)).contains(Standing.expecting(0));
+    }
+
+    @Test
     void onlyTheLargestTenthMayGrowTheirYoungHeaps() {
         stored.put("p7", 900 * MIB);
         Shares shares = shares();

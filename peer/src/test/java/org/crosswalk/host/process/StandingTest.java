@@ -14,7 +14,7 @@ class StandingTest {
     @Test
     void nicenessFollowsTheUseOfACoreAndARefusedChangeIsTriedAgain(@TempDir Path folder) throws IOException {
         Path session = Files.createDirectory(folder.resolve("autogroup"));
-        Standing standing = new Standing(session);
+        Standing standing = new Standing(session, 0);
         use(standing, 0.05, 3);
         Files.delete(session);
 
@@ -26,6 +26,17 @@ class StandingTest {
         assertThat(Integer.parseInt(Files.readString(session))).isBetween(5, 6);
         use(standing, 0, 30);
         assertThat(Integer.parseInt(Files.readString(session))).isBetween(14, 15);
+    }
+
+    @Test
+    void aLargePeerKeepsItsClaimAtRest(@TempDir Path folder) throws IOException {
+        Path session = folder.resolve("autogroup");
+        Standing standing = new Standing(session, 0.35);
+
+        use(standing, 0, 30);
+        assertThat(session).hasContent("5");
+        use(standing, 1, 3);
+        assertThat(session).hasContent("0");
     }
 
     private void use(Standing standing, double cores, int seconds) {
