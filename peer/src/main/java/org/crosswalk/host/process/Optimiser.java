@@ -63,7 +63,7 @@ final class Optimiser {
     }
 
     private boolean isUrgent() {
-        return !isServing || load.isStrained();
+        return !isServing || (load.isStrained() && !Files.exists(Path.of("/tmp/hot-calm")));
     }
 
     private void run(Path cache) {
@@ -76,6 +76,7 @@ final class Optimiser {
             // load.
             awaitTurn();
             Compilers.handBack();
+            LOG.info("TRIAL handed back strained=" + load.isStrained());
             for (List<String> some : Lists.partition(lines, PROFILES_AT_ONCE)) {
                 awaitTurn();
                 Compilers.loadProfiles(HotMethods.find(some));

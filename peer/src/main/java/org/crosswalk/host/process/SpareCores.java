@@ -15,7 +15,7 @@ final class SpareCores {
     static final Path LOAD = Path.of("/proc/loadavg");
 
     /** With more of the cores in use, peers begin to queue for them. */
-    private static final double MOST_IN_USE = 0.75;
+    static final double MOST_IN_USE = 0.75;
 
     private static final long SHORTEST_BUSY_PAUSE_MS = 10;
     private static final long LONGEST_PAUSE_MS = 2_000;

@@ -20,19 +20,31 @@ final class Standing {
     /** A peer that uses this part of a core is not nice at all. Its compiler and its compactions take their part of that claim. */
     private static final double BUSIEST = 0.7;
 
+    private static final String EXPECTED = "crosswalk.expectedPercentOfACore";
+
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final Path session;
+    private final double expected;
     private double busy;
     private long lastUsedNs = Long.MAX_VALUE;
     private int niceness;
 
-    Standing(Path session) {
+    Standing(Path session, double expected) {
+        this.expected = expected;
         this.session = session;
     }
 
     /** Only for a peer that has a session of its own. */
     Standing() {
-        this(SESSION);
+        this(SESSION, Integer.getInteger(EXPECTED, 0) / 100.0);
+    }
+
+    /**
+     * The option for a peer that will probably use so much of a core at a peak, and keeps that claim at rest. When a peak comes at once, all
+     * peers want more than they get, and so their use does not tell them apart.
+     */
+    static String expecting(double cores) {
+        return "-D" + EXPECTED + "=" + Math.round(100 * cores);
     }
 
     void adjust() {
@@ -44,7 +56,8 @@ final class Standing {
         double lately = Math.clamp((usedNs - lastUsedNs) / 1e9, 0, 1);
         lastUsedNs = usedNs;
         busy += (lately - busy) / (lately > busy ? 2 : 6);
-        int wanted = Math.clamp(Math.round(NICENESS_FOR_HALF * Math.log(BUSIEST / busy) / Math.log(2)), 0, NICEST);
+        double claim = Files.exists(Path.of("/tmp/hot-floor")) ? Math.max(busy, expected) : busy; // TRIAL
+        int wanted = Math.clamp(Math.round(NICENESS_FOR_HALF * Math.log(BUSIEST / claim) / Math.log(2)), 0, NICEST);
         if (Math.abs(wanted - niceness) > 1) {
             set(wanted);
         }

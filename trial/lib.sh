@@ -1,0 +1,6 @@
+L=/tmp/trial.log; T0=$SECONDS
+say(){ echo "## $* @$((SECONDS-T0))" >>$L; }
+brief(){ grep -E 'all answer|load time|from when due|due from second|slow edit|derived row|VOID|checked  |the machine|its engines|to the end|memory|disk  |crosswalk-lab:|long turns|FAULT|nothing missing' | sed -E 's/ +/ /g; s/ \([0-9,]+ (edits|queries)\)//; s/\.[0-9] ms//g; s/shown everywhere, from when due/SHOWN/; s/, from when due//; s/due from second/@/; s/, p90 [0-9]+//; s/, p99.9 [0-9]+//; s/waiting for the disk/iow/; s/taken by the host/st/; s/, to the end//; s/slowest/max/; s/a slow edit,/slow/; s/answered after/ack/; s/due at second/@/; s/, [^ ]+ from / from /' | awk '/^ slow /{if(n++>=2)next} /^ c[0-9]+ /{if(m++>=2)next}1'; }
+week(){ d=$1; shift; ${LAB:-bin/crosswalk-lab} week --dir $d "$@" 2>&1 | tee -a /tmp/full.log | brief >>$L; }
+run(){ d=$1; w=$2; p=$3; shift 3; timeout 700 python3 trial/sample.py $d $w $p >/tmp/s.log 2>&1 & s=$!; week $d --steps run --seconds ${w##*,} "$@"; sleep .3; kill $s 2>/dev/null; cat /tmp/s.log >>$L; }
+backs(){ echo "handed back: $(cat $1/data/*.log | grep -c 'TRIAL handed'), strained $(cat $1/data/*.log | grep -c 'strained=true'), done $(cat $1/data/*.log | grep -c 'is optimised')" >>$L; }
