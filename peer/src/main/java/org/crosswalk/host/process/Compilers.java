@@ -98,10 +98,8 @@ final class Compilers {
     }
 
     /** Returns when the compiler has finished, or has declined. A method that is not plain is left to the JVM's own rules. */
-    static void optimise(Executable method) throws InterruptedException {
-        if (isPlain(method)) {
-            compile(List.of(method), OPTIMISED);
-        }
+    static void optimise(List<Executable> methods) throws InterruptedException {
+        compile(methods.stream().filter(Compilers::isPlain).toList(), OPTIMISED);
     }
 
     private static boolean isPlain(Executable method) {

@@ -2,7 +2,6 @@ package org.crosswalk.host.process;
 
 import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.lang.reflect.Executable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +16,9 @@ final class Optimiser {
     private static final Duration BURST = Duration.ofMillis(40);
 
     private static final int PROFILES_AT_ONCE = 50;
+
+    /** The compiler idles between two requests, for longer than a method takes if the machine is full. */
+    private static final int METHODS_AT_A_START = 25;
 
     /** About so much of a core goes into one peer. */
     static final Duration USUAL_WORK = Duration.ofSeconds(25);
@@ -82,12 +84,9 @@ final class Optimiser {
                 Compilers.loadProfiles(HotMethods.find(some));
             }
             freeReplacedCode();
-            for (String line : lines) {
+            for (List<String> some : Lists.partition(lines, isServing ? 1 : METHODS_AT_A_START)) {
                 awaitTurn();
-                Executable method = HotMethods.find(line).orElse(null);
-                if (method != null) {
-                    Compilers.optimise(method);
-                }
+                Compilers.optimise(HotMethods.find(some));
             }
             freeReplacedCode();
             LOG.info("its everyday code is optimised");

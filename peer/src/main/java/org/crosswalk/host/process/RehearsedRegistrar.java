@@ -30,6 +30,8 @@ final class RehearsedRegistrar {
     /** A campus goes offline once in so many rounds, for two. */
     private static final int ROUNDS_FOR_AN_OUTAGE = 60;
 
+    private static final int ROUNDS_FOR_A_NEW_NUMBER = 12;
+
     private record Size(int courses, int firstStudents) {}
 
     /** Where its transactions go. */
@@ -47,6 +49,9 @@ final class RehearsedRegistrar {
 
     /** The campuses of each student, her home first. */
     private final List<List<RehearsedCampus>> routes = new ArrayList<>();
+
+    /** Those of the students who have got a new one. */
+    private final Map<Integer, String> numbers = new HashMap<>();
 
     private final Set<Exam> everEntered = new HashSet<>();
     private final List<Exam> exams = new ArrayList<>();
@@ -124,6 +129,9 @@ final class RehearsedRegistrar {
         if (round % 5 == 0) {
             enterSomethingRare(round / 5);
         }
+        if (round % ROUNDS_FOR_A_NEW_NUMBER == 1) {
+            renumber(anyExam().student());
+        }
         client.query(List.of(campus.transcript(number(random.nextInt(routes.size())))));
         if (round % 4 == 0) {
             client.held(null, 100);
@@ -167,6 +175,16 @@ final class RehearsedRegistrar {
                                 "room",
                                 "row",
                                 Map.of("code", "room" + random.nextInt(20), "seats", turn))));
+        }
+    }
+
+    private void renumber(int student) throws IOException {
+        Map<String, Object> key = Map.of(campus.has(STUDENT_IDS) ? "id" : "number", studentKey(campus, student));
+        String number = number(student) + "n";
+        int refusedBefore = refusals;
+        commit(campus, List.of(update("student", key, Map.of("number", number))));
+        if (refusals == refusedBefore) {
+            numbers.put(student, number);
         }
     }
 
@@ -270,7 +288,7 @@ final class RehearsedRegistrar {
     }
 
     private String number(int student) {
-        return campus.name() + "-" + student;
+        return numbers.getOrDefault(student, campus.name() + "-" + student);
     }
 
     private String code(int course) {

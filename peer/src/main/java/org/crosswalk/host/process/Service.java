@@ -54,6 +54,8 @@ public final class Service implements AutoCloseable {
         this.name = network.peer(name).name();
         seen = running.version();
         if (standing != null) {
+            // Those that are optimised during the start need a whole core to finish with the others.
+            if (java.nio.file.Files.exists(Path.of("/tmp/hot-floor"))) standing.adjust(); // TRIAL
             WarmUp.run();
             optimiser.whileStarting();
             Background.awaitTheOthers();

@@ -67,7 +67,7 @@ class CompilersTest {
             Compilers.handBack();
             workHard();
             System.out.println("under load: " + jvm.getMethodCompilationLevel0(work, false));
-            Compilers.optimise(work);
+            Compilers.optimise(List.of(work));
             System.out.println("on request: " + jvm.getMethodCompilationLevel0(work, false));
         }
     }
