@@ -140,6 +140,7 @@ final class Flight {
             } else if (last != EXCUSED) {
                 lane.record(effect, last - answeredNanos, last - dueNanos);
                 lane.periods.record(dueNanos, last - dueNanos);
+                lane.periods.trial(dueNanos, last - dueNanos, origin, reach.size());
                 lane.slowestByOrigin.merge(origin, last - dueNanos, Math::max);
                 lane.lastEndNanos = Math.max(lane.lastEndNanos, last);
                 if (last - dueNanos > Lane.PROMISED.toNanos()) {

@@ -27,7 +27,22 @@ final class Periods {
         byFirstSecond.computeIfAbsent(first, _ -> new Latencies()).record(sinceDueNanos, 1);
     }
 
+    private final Map<String, Integer> origins = new TreeMap<>();
+    private final int[] phases = new int[10];
+    private final int[] sizes = new int[9];
+    private int all;
+
+    void trial(long due, long since, int origin, int size) {
+        all++;
+        if (since > 1_500_000_000L) {
+            origins.merge("c" + origin, 1, Integer::sum);
+            phases[(int) (TimeUnit.NANOSECONDS.toSeconds(due - startNanos) % 10)]++;
+            sizes[Math.min(8, size)]++;
+        }
+    }
+
     void report(Report report) {
+        report.figure("TAIL", all + " " + java.util.Arrays.toString(phases) + java.util.Arrays.toString(sizes) + origins.entrySet().stream().sorted((a, b) -> b.getValue() - a.getValue()).limit(6).toList());
         for (Map.Entry<Long, Latencies> period : byFirstSecond.entrySet()) {
             report.figure("  due from second " + period.getKey(), period.getValue().summary());
         }

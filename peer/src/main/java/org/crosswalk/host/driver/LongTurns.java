@@ -100,7 +100,7 @@ final class LongTurns implements AutoCloseable {
         while (!Thread.currentThread().isInterrupted()) {
             long startBeforeNs = lastStartNs;
             LockSupport.parkNanos(LOOK_EVERY_NS);
-            if (turn instanceof Turn now && System.nanoTime() - now.startNs() >= LOOK_EVERY_NS) {
+            if (turn instanceof Turn now && System.nanoTime() - now.startNs() >= LONG_NS) {
                 now.places().add(place(now.thread().getStackTrace()));
             }
             // A peer with nothing to do must not wake its machine ten times a second.

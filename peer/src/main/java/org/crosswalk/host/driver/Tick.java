@@ -61,7 +61,8 @@ final class Tick {
         }
         long ran = Long.parseLong(times[0]);
         long queued = Long.parseLong(times[1]);
-        double kept = hasRead ? Math.exp((readAtNs - nowNs) / MEMORY_NS) : 0;
+        String v = variant();
+        double kept = hasRead ? Math.exp((readAtNs - nowNs) / (v.contains("smooth") ? 8e9 : MEMORY_NS)) : 0;
         latelyRanNs = kept * (latelyRanNs + (double) (ran - ranNs));
         latelyQueuedNs = kept * (latelyQueuedNs + (double) (queued - queuedNs));
         ranNs = ran;
@@ -69,5 +70,16 @@ final class Tick {
         double share = latelyQueuedNs / Math.max(LEAST_RUN_NS, latelyRanNs);
         double crowding = (share - QUEUED_WHEN_FREE) / (QUEUED_WHEN_CROWDED - QUEUED_WHEN_FREE);
         lengthNs = (long) (LONGEST_NS * Math.pow(Math.clamp(crowding, 0, 1), STEEPNESS));
+        if (v.contains("cap")) lengthNs = Math.min(lengthNs, 55_000_000);
+        if (v.contains("half")) lengthNs = lengthNs * 6 / 10;
+        if (v.contains("least")) lengthNs = Math.max(lengthNs, Math.min(20_000_000, (long) (share * 30e6)));
+    }
+
+    static String variant() {
+        try {
+            return Files.readString(Path.of("/tmp/hot-variant"));
+        } catch (IOException _) {
+            return "";
+        }
     }
 }

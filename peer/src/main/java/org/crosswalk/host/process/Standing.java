@@ -55,9 +55,15 @@ final class Standing {
     void adjust(long usedNs) {
         double lately = Math.clamp((usedNs - lastUsedNs) / 1e9, 0, 1);
         lastUsedNs = usedNs;
+        String v = "";
+        try {
+            v = Files.readString(Path.of("/tmp/hot-variant"));
+        } catch (IOException _) {
+        }
+        int nicest = v.contains("flat") ? 9 : v.contains("steep") ? 19 : NICEST;
         busy += (lately - busy) / (lately > busy ? 2 : 6);
         double claim = Files.exists(Path.of("/tmp/hot-floor")) ? Math.max(busy, expected) : busy; // TRIAL
-        int wanted = Math.clamp(Math.round(NICENESS_FOR_HALF * Math.log(BUSIEST / claim) / Math.log(2)), 0, NICEST);
+        int wanted = Math.clamp(Math.round(NICENESS_FOR_HALF * Math.log(BUSIEST / claim) / Math.log(2)), 0, nicest);
         if (Math.abs(wanted - niceness) > 1) {
             set(wanted);
         }

@@ -17,6 +17,9 @@ final class Cursor implements AutoCloseable {
     /** The empty key before it is {@link PackedBatch#NUMBER_KEY}. */
     private static final byte[] FIRST_KEY = {0};
 
+    /** How many writes the store had had at its last scan. */
+    long usedAtWrite;
+
     private final ByteBuffer boundBytes;
     private final DirectSlice bound;
     private final ReadOptions options;

@@ -30,6 +30,9 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     /** Format 4 used RocksDB's log, and this mark of a sequence number in it. */
     private static final String MARK_OF_FORMAT_4 = "synced-v1";
 
+    /** A cursor pins old files and memtables. But only some turns nest their scans, and a new one costs as much as many scans. */
+    private static final int WRITES_FOR_AN_UNUSED_CURSOR = 16;
+
     private final NativePath path;
     private final Tuning tuning;
     private final RocksDB db;
@@ -38,7 +41,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     /** Cursors that have served a scan since the last write. Scans nest, so there may be several. */
     private final Deque<Cursor> current = new ArrayDeque<>();
 
-    /** Cursors from before the last write. They pin old files, so the next write closes those still here. */
+    /** Cursors from before the last write, the latest first. */
     private final Deque<Cursor> stale = new ArrayDeque<>();
 
     private final AtomicLong writeCount = new AtomicLong();
@@ -141,6 +144,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         long writeCountBefore = writeCount();
         try {
             Cursor cursor = takeCursor(to);
+            cursor.usedAtWrite = writeCountBefore;
             try {
                 cursor.scan(from, to, visitor);
             } finally {
@@ -187,10 +191,12 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
 
     private void retireCursors() {
         writeCount.incrementAndGet();
-        stale.forEach(Cursor::close);
-        stale.clear();
-        stale.addAll(current);
-        current.clear();
+        while (!stale.isEmpty() && writeCount() - stale.getLast().usedAtWrite > WRITES_FOR_AN_UNUSED_CURSOR) {
+            stale.removeLast().close();
+        }
+        while (!current.isEmpty()) {
+            stale.push(current.removeLast());
+        }
     }
 
     /** It costs nothing if nothing was written since the last time. */
