@@ -27,7 +27,7 @@ class TickTest {
     @Test
     void comesWithACrowdAndGoesWithIt() throws IOException {
         assertThat(after(5, 900, 20)).as("with cores to itself").isZero();
-        assertThat(after(5, 50, 400)).as("in a crowd").isEqualTo(Tick.LONGEST_NS);
+        assertThat(after(12, 50, 400)).as("in a crowd").isEqualTo(Tick.LONGEST_NS);
         assertThat(after(20, 50, 1)).as("once the crowd has gone").isZero();
     }
 
