@@ -27,8 +27,14 @@ class TickTest {
     @Test
     void comesWithACrowdAndGoesWithIt() throws IOException {
         assertThat(after(5, 900, 20)).as("with cores to itself").isZero();
-        assertThat(after(5, 50, 400)).as("in a crowd").isEqualTo(Tick.LONGEST_NS);
+        assertThat(after(12, 50, 400)).as("in a crowd").isEqualTo(Tick.LONGEST_NS);
         assertThat(after(20, 50, 1)).as("once the crowd has gone").isZero();
+    }
+
+    @Test
+    void itGrowsEvenlyWithTheQueue() throws IOException {
+        assertThat(after(20, 100, 110)).isBetween(25 * MS, 30 * MS);
+        assertThat(after(20, 100, 310)).isBetween(75 * MS, 90 * MS);
     }
 
     @Test
