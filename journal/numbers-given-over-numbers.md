@@ -18,6 +18,7 @@ One line of output where the name is taken showed that **it is never taken in th
 Each was run once. The seed's cost seems to have two modes, which depend on the timing: 161 at 562441ad, 256 at c8b53eb1 after a change to what messages rest on, and 165 at 38bf5431 with one more commit.
 So the third line may be the dear mode, and not the search alone. Keeping a step's look-ups in `Reading` turned that 165 into 246, and was dropped.
 **Any change of timing can put this seed over its limit.** Two fifths of the work are in `Tables.row`, mostly for the ghosts of one renumbered student, which all speak again in every round.
+It has [since been made cheaper](fifth-cost-of-a-row.md#rows-with-many-former-numbers), but one timing in five sends more than the test allows.
 
 ## Three causes
 
