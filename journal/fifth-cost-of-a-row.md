@@ -6,7 +6,7 @@ Rows with many former numbers are a quarter to two fifths cheaper.
 ## Method
 
 Networks of 12 real peers and 50,000 rows, with the same seed and the first compiler alone, ran side by side on four AMD EPYC cores, so that all builds had the same noise. Other work kept the machine's other cores busy.
-Each figure is the engine threads' processor time in one run of 25 or 30 s, at 90 to 180 edits a second, against e0363e33 in the same seconds. The first run after each load is full of compiling, and is left out. Its figures lie between −4 and +7%.
+Each figure is the engine threads' processor time for a derived row in one run of 25 or 30 s, at 90 to 180 edits a second, against e0363e33 in the same seconds. The first run after each load is full of compiling, and is left out. Its figures lie between −4 and +7%.
 
 ## Where the time went
 
@@ -28,10 +28,10 @@ So no change of the source could gain much, and the build was given more to rewr
 
 | | against e0363e33, in each run | |
 |---|---|---|
-| **One class for fixed lists, plain streams where one expression filters, maps and ends them, no casts to interfaces in the core, arrays cloned in place** | −5.2, −8.4, −8.5%; in other networks −2.2, −3.6, −4.4, −4.2% | Taken. The four parts were not timed apart. Streams fell to 3.4% of the profile |
+| **One class for fixed lists, plain streams where one expression filters, maps and ends them, no casts to interfaces in the core, arrays cloned in place** | −5.2, −8.4, −4.8, −5.1%; in other networks −2.2, −3.6, −4.4, −4.2% | Taken. The four parts were not timed apart. Streams fell to 3.4% of the profile |
 | That, and each `size` and `get` tests for the class and is inlined (532cfbcb) | −3.1, −5.2% | No better than without |
 | The same, not inlined | −2.4, −6.8% | Likewise |
-| The first, with a plain stream for all cases, also joined and flattened ones (79f36338) | −4.0, −1.8, −5.9, −3.7%, beside the second four above | Streams fell to 2.2%, but it is twice as long, and no quicker |
+| The first, with a plain stream for all cases, also joined and flattened ones (79f36338) | −4.0, −1.8, −5.9, −7.6%, beside the second four above | Streams fell to 2.2%, but a further 1% is within the noise. It is twice as long, and must offer `parallel`, which the core may not call |
 | RocksDB's hint for inserts, by kind of record (1cda2489) | Inserts took 3.9% of the profile, and not 4.4. The thread's time was the same | Not taken. A full memtable was not tried |
 
 `count --peers 24 --rows 20000 --seed 9 --rate 1000 --seconds 5`, with the first compiler, once side by side, for each derived row:
