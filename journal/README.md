@@ -110,6 +110,7 @@ Begin with [third-core](third-core.md).
 | [deletes-and-undos](deletes-and-undos.md) | what deletes, NULLs and undos reach |
 | [hidden-context](hidden-context.md) | what a wave leaves to others that are still hidden |
 | [ends-of-visits](ends-of-visits.md) | the end of a visit beside regrades, and loops that stopped the chase |
+| [terms-that-failed](terms-that-failed.md) | shrinking a term to a script, and the eleven causes that this found |
 | [when-a-mapping-begins](when-a-mapping-begins.md) | when a source takes an edition |
 | [opening-old-stores](opening-old-stores.md) | the stores of format 14 under the new meaning |
 | [removals](removals.md) | when a NULL, an undo or a delete has arrived |
@@ -152,6 +153,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [the-first-seconds](the-first-seconds.md) | what a peak costs straight after a start, and on three machines |
 | [what-a-turn-is-worth](what-a-turn-is-worth.md) | why neither fewer turns nor optimising at the peak paid |
 | [fourth-cost-of-a-row](fourth-cost-of-a-row.md) | fewer operations, less allocation and a compressed log |
+| [fifth-cost-of-a-row](fifth-cost-of-a-row.md) | plain lists and streams in the jar, and rows with many former numbers |
 | [the-last-campus](the-last-campus.md) | why one small campus fell behind, and the highest load on separate machines |
 | [long-turns](long-turns.md) | where the time of a long turn goes |
 | [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
