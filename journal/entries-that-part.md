@@ -145,6 +145,7 @@ Seeds are those of `LEDGER --with SHARED`.
 - An exam that two peers have entered follows its parents as one row, by its first entry (904854, 906604, 920459, 920505, 920810). That can also end in a hold or a refusal (921226, 921708).
 - An exam that was written for both entries goes back to the first number with either (910511). An exam that is moved to the other entry, or corrected while one goes back, can show twice (906988, 921442).
 - If one campus gives its entry the number that a third peer has given to both unheard, the other entry can lose it (920120). That history passed at 3925fc24.
+- On a one-way diamond, a peer with ids renumbers both entries, and one campus then gives its own the same number and the first to a newcomer. That peer shows only the newcomer (seed 5420330 of `LEDGER`). It passed at 3925fc24, and the change that broke it is not known.
 - On a diamond with ids, the undo of a third peer's number can end in a hold (920028).
 - While a peer is away, a deleted student (908226), a correction (908583) or an exam (910359, 920860) can show under the wrong number. The last passed at 3925fc24, where a cascade wrote the exam for one entry. That lost 902260 for good.
 - Two campuses renumber their student to one number in a table that nothing refers to, and a third peer gives the next. That was reported to leave her under both. It did not in 80 generated scenarios. Without `accept_deletes` her homes keep her, as after any new key for such a row.

@@ -49,8 +49,9 @@ final class LeftCorrections {
                     speaker,
                     row,
                     other.since,
-                    (column, cell) -> other.row.cells().get(column).stream()
-                            .anyMatch(there -> there.age().equals(cell.age())));
+                    (column, cell) -> !isFromAParent(rel, cell)
+                            && other.row.cells().get(column).stream()
+                                    .anyMatch(there -> there.age().equals(cell.age())));
         } else if (stayerBesideAParent(speaker.tables, row) instanceof Stayer other) {
             end(
                     speaker,
@@ -60,6 +61,11 @@ final class LeftCorrections {
                             .anyMatch(entry -> entry.statement().isEntry()
                                     && entry.claim().route().tables().anyMatch(cell.route()::touches)));
         }
+    }
+
+    /** Two children may both repeat it. */
+    private static boolean isFromAParent(Rel rel, Cell cell) {
+        return !rel.isParent && cell.route().recentSize() < cell.route().size();
     }
 
     private static void end(Speaker speaker, Image row, Tau parted, BiPredicate<Integer, Cell> stays) {
