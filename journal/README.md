@@ -102,6 +102,7 @@ Begin with [third-core](third-core.md).
 | [identity-travels](identity-travels.md) | a reference names its parent, and a new number is an update |
 | [numbers-that-race](numbers-that-race.md) | new numbers beside other numbers, undos and holds |
 | [numbers-given-over-numbers](numbers-given-over-numbers.md) | swaps, undos and new numbers for a student whose number was corrected before |
+| [numbers-that-are-refused](numbers-that-are-refused.md) | why a host's swap and most undos of numbers are refused, and the races that were cured beside that |
 | [holds-that-were-missing](holds-that-were-missing.md) | where the simulator's oracle and the engine disagreed, and which was wrong |
 | [references-of-earlier-logs](references-of-earlier-logs.md) | rows from before an upgrade did not follow a host's new number |
 | [a-registrars-stories](a-registrars-stories.md) | losses in plain use that no judge had played, and the record at format 16 |

@@ -18,7 +18,7 @@ A hundred stories ran side by side on four real peers, and six failed. Five coul
 | A host moves its exam to a student with a corrected number, and undoes that | The exam stayed with the wrong student | Right |
 | A host fills her id, another corrects her name, and the first renumbers her and undoes that | The id was gone, and listed as an orphan | Right |
 | Two peers swap in turn, and she is renumbered | A hold stayed, and a campus lost her | Right |
-| A host renumbers her, and a laptop swaps her with another campus's student and undoes that | That campus holds the undo as `unique`, and the host lacks its student | Open |
+| A host renumbers her, and a laptop swaps her with another campus's student and undoes that | That campus holds the undo as `unique`, and the host lacks its student | [Refused](numbers-that-are-refused.md) since |
 | A campus moves its laptop's exam to another student and back, a host renumbers her, and the laptop moves the exam to another course | The laptop holds a transaction | Open |
 
 In the first five nothing was held or listed. Nearly all have a number that a peer other than her home has given, followed by one more edit.

@@ -95,10 +95,6 @@ The last column includes other work of the same day, with which 30212 came. 4012
 
 ## What is left
 
-- **A relay keeps an undone number until home has answered,** since a take-back goes nowhere. That is why the undos above are refused. Within one transaction that lets two rows meet, and a return that is missing for a hop can then start a wave round a triangle that ends wrong.
-  Steps, with `a by_code, b serial, c natural` in a triangle: b enters R1 and renames her R4; a renames her R5 and enters an exam; b enters another R1; c renames that one R7 and R5 to R1 in one transaction, and undoes it. A swap that a laptop undoes can likewise cost a filled id (listed as an orphan), or a student whose number a third campus had corrected. The cure is probably a return that the key under which a number was typed gives steadily, wherever the row is.
-- A peer with ids that gives a number, gives the former one back and undoes both offline sees her first number (`LEDGER --without SHARED,FLAT --with OTHERS_NAMES` 30254). The name between is no longer in any item.
-- A fill names an id and no birth. In `an-exam-stays-with-its-course-when-a-laptop-has-had-that-code`, `a: id course C2` in place of the exam leaves C2 without that id.
-- A host's swap can misplace an exam with no undo, also at fdfa3405. With `a natural, b natural, c surrogate, d natural` in a line: d enters R1, and c an exam for her; c enters R2, and b an exam for him in that course; a swaps the numbers in one transaction. R1 then has no exam. Three transactions end right.
-- Leaving a number a correction when its row gets a new id (bc0790a7) lost it on a square: the return for the old id ends before that for the new one begins, and a relay then flips between the two numbers (`a-new-id-keeps-a-number-from-the-far-side-of-a-square`).
-  So a number from beyond a relay, among peers with a circle, is again taken along as home's own, as at fdfa3405. Its author's undo does not reach it. Of 14 small networks, 3 lost the number before; now none does, and 12 keep it after an undo, against 14 at fdfa3405.
+The five cases that stood here are [cured or refused](numbers-that-are-refused.md), and `PassedNumbers` no longer has the conditions above. One remains as a design:
+leaving a number a correction when its row gets a new id (bc0790a7) lost it on a square, where a relay flipped between the two numbers (`a-new-id-keeps-a-number-from-the-far-side-of-a-square`).
+So a number from beyond a relay, among peers with a circle, is taken along as home's own. Its author's undo would not reach it, and is refused.

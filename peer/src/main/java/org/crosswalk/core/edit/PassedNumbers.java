@@ -30,7 +30,7 @@ record PassedNumbers(Plan plan) {
                         isInAPair.computeIfAbsent(taker.rel, rel -> new PeerCircles(plan, rel).areAPair()),
                         "kept_elsewhere",
                         () -> number + " would pass from one row to another, and another peer could take the two for"
-                                + " one; give each new value in a transaction of its own");
+                                + " one; give each new value, once the last has arrived, in a transaction of its own");
             }
         }
     }

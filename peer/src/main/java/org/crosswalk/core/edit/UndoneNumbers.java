@@ -92,6 +92,7 @@ final class UndoneNumbers {
     private static boolean hasItsHomesNumber(Image row) {
         int home = row.life().birth().origin();
         return row.isShared()
+                || row.births().size() > 1
                 || Arrays.stream(RowNumber.columns(row.rel()))
                         .mapToObj(row::winner)
                         .allMatch(cell -> !cell.isCorrection()

@@ -1,0 +1,78 @@
+# Numbers that are refused
+
+**The problem.** Three rounds of special cases had not made a host's swap, or the undo of a number, right. `one-database --judge LEDGER --without SHARED` failed 24 of 2,000 seeds from 830000 at 3925fc24.
+
+## Where they go wrong
+
+A throwaway generator drew small stories on nine networks of two to four peers, with five kinds of key, and the ledger judged them.
+
+| story | failed | where |
+|---|---|---|
+| A swap or a passed number, half of them undone | 22 of at most 900 (the run was cut short) | None on a pair. Of the five that were wrong before any undo, all had another peer's student |
+| One or two numbers, and their undo | 35 of 700 | None where home undid a number over its own. Most showed the wrong number at the undoing peer itself, during an outage |
+
+An undo only stops saying a number. The former one must come from home again, and each relay keeps the undone one until then. A number that is typed back needs no answer.
+
+## The rules
+
+| option | result |
+|---|---|
+| Refuse a host's swap only if some peer is beyond a relay | It cost two scenarios. But on a triangle with one peer away, the host itself lacked an exam |
+| **Refuse it among three or more peers**, also for a newcomer, and counting peers that only give rows (`PassedNumbers`) | Chosen. Nine scenarios and seven histories now take separate transactions. So no test replays such a swap from an earlier log |
+| Make each undo of a number a new correction | Not built. It would beat numbers that its author had not seen, as it [did before](numbers-that-race.md) |
+| Refuse every undo of a number at a host | Not built. The plain one at a neighbour is right |
+| **Apply the undo, and refuse it unless the former number shows** (`UndoneNumbers.watch`) | Chosen. One check of the result took the place of a condition for each story |
+| **Also refuse it beyond a relay, over a host's number, and for most swaps** | Chosen. These show well at first, and go wrong elsewhere |
+
+An attached database has committed its swap already. That is held until the numbers are swapped back (`AttachedSwapsTest`).
+
+## What the way on costs
+
+On a triangle with ids, a laptop and five exams, three transactions in a row took 50 s of a core, and 58 s at 3925fc24. With each arriving before the next they took 14 s.
+Each was run once, and includes the start of the JVM and the rest of the story. The profile is flat, so we guess at the number of rounds. The cause was not found.
+
+## What was cured beside that
+
+Each was traced by printing every event of its rows, and is a history in `lab/histories` or a scenario.
+
+| what was believed | what happened | now |
+|---|---|---|
+| A placeholder names the row that its author saw | A late course took it away, and the filled id with it | A fill notes its row's births (`StrayFills`) |
+| A renumbered row's copies may end as a deleted one's do | A correction that had come only in an absent peer's copy left home | It stays until its sender next speaks (`BuriedCorrections`) |
+| A parent is read by one life | It lacked the number that was typed under a slower copy's code, and its exams were held | It is merged with its own copies |
+| Only an own number can be outdated beyond a relay | Another peer's gave a square the student twice | Both are |
+| An ended exam's reference still spells its student | Its regrade went to the number's next owner | Their parents' births are compared |
+| A child that is entered anew says something of its parents | A move without a way back was lost | The move has seen that |
+| An echo stands while its transaction's edits do | The exam's own reference kept a cleared name alive | The value itself must stand |
+| A flat exam's name is its own | It took her name along to a new key, beyond any undo, or to another student | What a parent has returned stays the parent's |
+| A late end of a copy is the end of a visit | A copy was kept under an undone number | Not if its row goes on under another key |
+| A flat neighbour can give several students for one birth | A note and a filled id were lost between two visits | The route tells them apart |
+| A child that names its parent is a second row | A filled id did not come back with its code | It is none |
+| A delete moves on only once its row has gone | A hidden exam was back while a route was behind | It moves at once, and only once |
+
+The ledger was wrong in four places, and a second reader accepted each change. A name that is typed on two flat exams outlasts one. A name that ends as it began is compared with what its author saw.
+A NULL is settled only when the value's author has heard. And an exam's move may be a delete and an insert, which an unseen delete need not take.
+
+## What failed
+
+- Keeping a ghost's correction while its heir lacks that route was not built. A route that has ended for good would keep an undone value for good.
+- On a triangle whose home lacks a column, the other two take each other's NULL for an echo, and take their own back in turns until round 40 of every insert. Letting that NULL stand changed nothing, since a speaker remembers only what it said before the transaction.
+- A regrade that a move has not seen is lost if the mover has recoded the course. Neither a later end for the ghost nor a delete that has seen less cured it.
+
+## Results
+
+| seeds of `LEDGER --without SHARED` | commit | differ |
+|---|---|---|
+| 2,000 from 830000 | 3925fc24 | 24 |
+| 2,000 from 840000 | with the first refusals and six cures | 6 |
+| 2,000 from 881000 | 754f6f42 | 11, of which 5 stay wrong once all are online. Each fails at 3925fc24 too |
+
+The last two lines are fresh seeds, and the ledger's changes count in them. No run shows that the later cures have lowered the rate.
+
+## What is left
+
+The histories with a `known gap` in `lab/histories`, and the rows of the [known issues](../docs/known-issues.md) that name them.
+
+- **An undo during an outage** is half of what remains. Its peer has lost the value from before, or keeps an echo under another key. `UnansweredUndos` mends only some of that.
+- **A flat exam's ghost** goes on returning a corrected name. An own exam that is undone leaves no ghost, so nothing takes that back.
+- **A move of another peer's exam** is still a delete and an insert, or loses to its author's cascade. Making it a correction would end that kind.
