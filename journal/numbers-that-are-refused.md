@@ -8,7 +8,7 @@ A throwaway generator drew small stories on nine networks of two to four peers, 
 
 | story | failed | where |
 |---|---|---|
-| A swap or a passed number, half of them undone | 22 of at most 900 (the run was cut short) | None on a pair. Of the five that were wrong before any undo, all had another peer's student |
+| A swap or a passed number, half of them undone | 21 of at most 900 (the run was cut short) | None on a pair. The five that are known to be wrong without an undo all had another peer's student |
 | One or two numbers, and their undo | 35 of 700 | None where home undid a number over its own. Most showed the wrong number at the undoing peer itself, during an outage |
 
 An undo only stops saying a number. The former one must come from home again, and each relay keeps the undone one until then. A number that is typed back needs no answer.
