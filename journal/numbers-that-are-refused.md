@@ -24,6 +24,8 @@ An undo only stops saying a number. The former one must come from home again, an
 | **Apply the undo, and refuse it unless the former number shows** (`UndoneNumbers.watch`) | Chosen. One check of the result took the place of a condition for each story |
 | **Also refuse it beyond a relay, over a host's number, and for most swaps** | Chosen. These show well at first, and go wrong elsewhere |
 
+A home's undo of its own swap looks plain, but is refused beyond a relay too. With that one condition taken out, 7 of 400 such stories on lines of three or four lost an exam. Five were the undo's doing. In two the swap itself was wrong, which is still open.
+
 An attached database has committed its swap already. That is held until the numbers are swapped back (`AttachedSwapsTest`).
 
 ## What the way on costs
