@@ -118,6 +118,15 @@ final class Merge {
                         && !countsLate(said, part, parts, isOwn && !isSaidAgain(said, part, column))) {
                     said = said.next();
                 }
+                if (said != null
+                        && p > 0
+                        && !isOwn
+                        && said.isReturnedFromAParent()
+                        && !part.life().isLive()
+                        && Sameness.haveOtherParents(parts.getFirst().life(), part.life())) {
+                    // A child that has been moved brings nothing of its former parent to the next.
+                    continue;
+                }
                 boolean isOutdated = said != null
                         && rel.isName(column)
                         && wasRenamedSince(new Mark(patch.birth(), column, said), parts, witnesses);
@@ -140,6 +149,8 @@ final class Merge {
             if (cells.get(i) instanceof Cell tombstone && tombstone.isTombstone()) {
                 cells.removeIf(cell ->
                         cell.age().equals(tombstone.age()) && cell.route().covers(tombstone.route()));
+                // Only a placeholder's fills have no support. See StrayFills.
+                typed.removeIf(fill -> witnesses.isEmpty() && fill.age().equals(tombstone.age()));
                 i = -1;
             }
         }
