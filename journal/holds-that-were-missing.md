@@ -139,6 +139,21 @@ Such a delete now hides the course, as it would without the own entry.
 With mappings both ways the neighbour may only repeat the own id, and the course then kept it until that neighbour had heard. Hiding it would make a delete's meaning depend on whether the echo has come.
 So the placeholder stands for itself meanwhile, as it does when the own row gets another name (`Directory.isWithdrawn`).
 
+## Seeds by cause
+
+The first four were known. The others are the failures among 600 from 970000, with `--work 8`.
+
+| seed | kind | what is known |
+|---|---|---|
+| 820023 | a row too many | Cured: [a distrusted reference](#a-distrusted-reference) |
+| 820081 | a missing hold, by the oracle | It fails at 3925fc24, and passed once the holds above were in. We did not find out which of them it needed |
+| 701597 | | It passes, also at 3925fc24 |
+| 820045 | a wrong answer | The change stream misses that a recoded course, which that campus had entered too, lost its title. It shrinks only to 25 transactions on a ring with offerings, and is not traced |
+| 970250 | holds depend on arrival | A campus recodes a course that another has entered too. A third holds that only if it hears one transaction at a time. It fails at 3925fc24 too |
+| 970551 | a needless hold | It fails at 3925fc24 too, and is not traced |
+| 970414 | stored rows differ | A patch of NULLs is left on an own course, which the sequential run lacks. It passes at 3925fc24, and also fails with this page's notes switched off |
+
 ## Not cured
 
+- **Two own exams that come under one number merge**, if one's student has left unheard and the other's takes her number. Only one then speaks. Letting both speak, by the parents that their keys name, made home hold the transaction but show an exam without its grade.
 - **An exam that gives its course other credits** while a campus is away: [the trials](bugs/stuck-exam-changes-its-course.md) still stand.
