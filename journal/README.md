@@ -110,7 +110,7 @@ Begin with [third-core](third-core.md).
 | [deletes-and-undos](deletes-and-undos.md) | what deletes, NULLs and undos reach |
 | [hidden-context](hidden-context.md) | what a wave leaves to others that are still hidden |
 | [ends-of-visits](ends-of-visits.md) | the end of a visit beside regrades, and loops that stopped the chase |
-| [terms-that-failed](terms-that-failed.md) | shrinking a term to a script, and the eleven causes that this found |
+| [terms-that-failed](terms-that-failed.md) | shrinking a term to a script, and the causes that this found |
 | [when-a-mapping-begins](when-a-mapping-begins.md) | when a source takes an edition |
 | [opening-old-stores](opening-old-stores.md) | the stores of format 14 under the new meaning |
 | [removals](removals.md) | when a NULL, an undo or a delete has arrived |

@@ -22,6 +22,7 @@ Three seeds did not shrink in the time that they were given. They were traced wh
 | 820038, 980035 | A sheet showed in part, or was passed | An older wave brought an exam to a relay first, so the sheet's own had nothing to say there | The sheet needs that wave, unless it is settled |
 | 13388, 12279 | A shown transaction was held again | A wave added to it, and lacked a course that a hidden wave brings | It waits, and is not held (`ReturningRows`) |
 | 980033 | The same | A correction named a student by the number that she had left in a hidden wave, which gave that number a new id | It needs that wave |
+| 990037 | An own regrade went back | Two new numbers waited, and the regrade was only under the first key and the last | The two show together |
 | grading week, 8301 | A step named an enrolment, and not the regrades that it showed | A relay's repair says the enrolment's exam again, with the new grade | The step names the update too (`StepMaker`) |
 
 The last one has the symptom of the run on real peers, of which no record is left. Eighty random scripts with faults did not show it, and ten did at once that wiped the relay while its neighbour was paused.
@@ -39,4 +40,17 @@ To find an old copy, a parent with a natural key is now listed by its birth when
 
 ## What is left
 
-Seed 990037 of `term --rate 10` takes a grade back for a while.
+Each line is one sweep on a crowded machine, with the cures that there were by then.
+
+| run | result |
+|---|---|
+| `term --rate 10`, 33 seeds from 930000 and 57 from 960000 | none failed |
+| the same, about 64 from 980000 | 4 failed, 2 of them at rest. All are cured above |
+| the same, 210 from 990000 | 5 failed, none at rest. The cure of 990037 came after it, and 990162 passes with that too |
+| small terms on a diamond with a common course, about 800, where six flips stop the chase | none `stopped`; 970407 failed |
+| small terms with only lost disks and many corrections, 102 | none failed, so the laptop's correction during a recovery is still not repeated |
+| the script for a term on real peers, seeds 8301 to 8310, for 60 s each | all passed. They ran on two builds, and both lacked the cures of 980024 and later seeds |
+
+- Seeds 990078, 990121 and 990160 are wrong for a while, and so is 5420010, which another sweep found. In the first two a new number comes late, and a late copy under it has an older value or brings a row back.
+- The seven `stopped` mappings of seed 8301 on real peers are not repeated. `term` now also reads status while it plays, and `--common-courses` gives it that script's shared courses.
+- `term` still gives a number only at the student's home.
