@@ -34,6 +34,8 @@ Three campuses and a laptop with 200 students, 600 enrolments and 2,000 exams we
 | to format 16 | 25,220 | 13.2 MB | 9.2 s |
 | with the notes | 38,420 | 16.6 MB | 12.2 s |
 
-**What is left.** A row that two peers have entered gets no note, and neither does another peer's move of it before the upgrade.
+**What is left.** Of the last 260 stories, which had swaps, moves and a laptop that is away, two differed. In half of the others the old release was already wrong, and only the upgrade's own step was judged.
+In one, a laptop with ids enters two students, a campus without ids an exam for each in one course, and the laptop swaps their numbers before the upgrade. Its logged cascades flip until the last round, with the notes or without. The other lost an exam when a laptop came back, and was not shrunk.
+A row that two peers have entered gets no note, and neither does another peer's move of it before the upgrade.
 
 **Test.** `EarlierReferencesTest`.
