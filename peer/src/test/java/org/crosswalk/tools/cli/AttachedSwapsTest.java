@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AttachedSwapsTest extends WithLikeCampuses {
     @Override
     Path network() {
-        return Path.of("src/test/resources/networks/attached-three");
+        return Path.of("src/test/resources/networks/attached-swaps");
     }
 
     @ParameterizedTest

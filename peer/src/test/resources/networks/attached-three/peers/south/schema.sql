@@ -1,3 +1,2 @@
-CREATE TABLE student (id INTEGER PRIMARY KEY, number TEXT NOT NULL UNIQUE, name TEXT);
-CREATE TABLE guest (number TEXT PRIMARY KEY, name TEXT);
-CREATE TABLE visit (student INTEGER PRIMARY KEY REFERENCES student (id), guest TEXT REFERENCES guest (number) ON UPDATE CASCADE);
+CREATE TABLE guest (id integer PRIMARY KEY, name text, locker integer UNIQUE);
+CREATE TABLE loan (id integer PRIMARY KEY, guest integer NOT NULL UNIQUE REFERENCES guest);

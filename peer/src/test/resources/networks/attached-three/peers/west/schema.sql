@@ -1,3 +1,1 @@
-CREATE TABLE student (id INTEGER PRIMARY KEY, number TEXT NOT NULL UNIQUE, name TEXT);
-CREATE TABLE guest (number TEXT PRIMARY KEY, name TEXT);
-CREATE TABLE visit (student INTEGER PRIMARY KEY REFERENCES student (id), guest TEXT REFERENCES guest (number) ON UPDATE CASCADE);
+CREATE TABLE guest (id integer PRIMARY KEY, name text, locker integer UNIQUE);
