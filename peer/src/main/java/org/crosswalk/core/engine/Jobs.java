@@ -269,7 +269,11 @@ final class Jobs {
         if (firing.isDone()) {
             outboxes.finish(cause.debt());
         }
-        send(slice, slice.deepestRewrite() > 0 ? cause.afterRewrite() : cause);
+        boolean isOvertaken = false;
+        for (List<Change> changes : slice.changes().values()) {
+            isOvertaken |= pacing.noteMoves(cause, changes, core.plan.atlas::canFlip);
+        }
+        send(slice, isOvertaken ? cause.paced() : slice.deepestRewrite() > 0 ? cause.afterRewrite() : cause);
         return slice;
     }
 
