@@ -154,6 +154,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [what-a-turn-is-worth](what-a-turn-is-worth.md) | why neither fewer turns nor optimising at the peak paid |
 | [fourth-cost-of-a-row](fourth-cost-of-a-row.md) | fewer operations, less allocation and a compressed log |
 | [fifth-cost-of-a-row](fifth-cost-of-a-row.md) | plain lists and streams in the jar, and rows with many former numbers |
+| [numbers-that-overtake](numbers-that-overtake.md) | why a swap in three quick transactions was dear on a triangle, and a twelfth number |
 | [the-last-campus](the-last-campus.md) | why one small campus fell behind, and the highest load on separate machines |
 | [long-turns](long-turns.md) | where the time of a long turn goes |
 | [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |

@@ -72,9 +72,9 @@ A step that asks again no longer lists its speaker as a reader a second time, ou
 | 3925fc24 | 45 | 42 | 43 | over 2 MB sent |
 | now | 35 | 32 | 32 | the same. Without that limit it ends right, after 843 |
 
-So a change of timing can still fail that test, and then by the bytes that a ring sends while it settles. No cheaper step cures that.
+So a change of timing can still fail that test, and then by the bytes that a ring sends while it settles. No cheaper step cures that. [Earlier pacing](numbers-that-overtake.md) has since cured that timing.
 
 ## What is left
 
 - A row needs optimised code, or half as much work. See [what a turn is worth](what-a-turn-is-worth.md).
-- The work for a new number still grows with the numbers before it, since all ghosts of a row and of its children speak again. They are two fifths of what is left in that history.
+- The work for a new number still grows with the numbers before it, since all ghosts of a row and of its children speak again. It now grows [with their square](numbers-that-overtake.md#the-nth-number).
