@@ -50,7 +50,7 @@ Each former key of a student and of her children has a ghost. Each ghost speaks 
 | now | 621 | 1,522 | 7,022 | 9,682 | 24,388 |
 
 The host's eleventh took 36 million, since parts of that one transaction overtook each other. All twelve of the host's took 16 s together, with the start of the JVM, in one run on two cores.
-Iterations overstate the gain in time: `Succession` had 43% of the profile of 24 numbers, and has about 30%.
+Iterations overstate the gain in time: `Succession` had 43% of the profile of 24 numbers, and has about a third.
 
 ## What is left
 
