@@ -102,6 +102,7 @@ Begin with [third-core](third-core.md).
 | [identity-travels](identity-travels.md) | a reference names its parent, and a new number is an update |
 | [numbers-that-race](numbers-that-race.md) | new numbers beside other numbers, undos and holds |
 | [numbers-given-over-numbers](numbers-given-over-numbers.md) | swaps, undos and new numbers for a student whose number was corrected before |
+| [numbers-that-are-refused](numbers-that-are-refused.md) | why a host's swap and most undos of numbers are refused, and the races that were cured beside that |
 | [holds-that-were-missing](holds-that-were-missing.md) | where the simulator's oracle and the engine disagreed, and which was wrong |
 | [references-of-earlier-logs](references-of-earlier-logs.md) | rows from before an upgrade did not follow a host's new number |
 | [a-registrars-stories](a-registrars-stories.md) | losses in plain use that no judge had played, and the record at format 16 |
@@ -110,7 +111,7 @@ Begin with [third-core](third-core.md).
 | [deletes-and-undos](deletes-and-undos.md) | what deletes, NULLs and undos reach |
 | [hidden-context](hidden-context.md) | what a wave leaves to others that are still hidden |
 | [ends-of-visits](ends-of-visits.md) | the end of a visit beside regrades, and loops that stopped the chase |
-| [terms-that-failed](terms-that-failed.md) | shrinking a term to a script, and the eleven causes that this found |
+| [terms-that-failed](terms-that-failed.md) | shrinking a term to a script, and the causes that this found |
 | [when-a-mapping-begins](when-a-mapping-begins.md) | when a source takes an edition |
 | [opening-old-stores](opening-old-stores.md) | the stores of format 14 under the new meaning |
 | [removals](removals.md) | when a NULL, an undo or a delete has arrived |

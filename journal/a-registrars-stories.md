@@ -18,7 +18,7 @@ A hundred stories ran side by side on four real peers, and six failed. Five coul
 | A host moves its exam to a student with a corrected number, and undoes that | The exam stayed with the wrong student | Right |
 | A host fills her id, another corrects her name, and the first renumbers her and undoes that | The id was gone, and listed as an orphan | Right |
 | Two peers swap in turn, and she is renumbered | A hold stayed, and a campus lost her | Right |
-| A host renumbers her, and a laptop swaps her with another campus's student and undoes that | That campus holds the undo as `unique`, and the host lacks its student | Open |
+| A host renumbers her, and a laptop swaps her with another campus's student and undoes that | That campus holds the undo as `unique`, and the host lacks its student | [Refused](numbers-that-are-refused.md) since |
 | A campus moves its laptop's exam to another student and back, a host renumbers her, and the laptop moves the exam to another course | The laptop holds a transaction | Open |
 
 In the first five nothing was held or listed. Nearly all have a number that a peer other than her home has given, followed by one more edit.
@@ -44,7 +44,7 @@ Each cell is the number that fail. No author of a fix had used these seeds.
 | `LEDGER` 810113: four new numbers on two peers threw an exception in the engine | the work on ends of visits | Mended |
 | `simulate --only 810159`: the oracle missed a hold | the work on holds | It passes, since the oracle no longer demands that hold |
 | `simulate --only 810093`: it ends right, with over twice the work | no batch alone | Open |
-| `rights` 820049: an undo of a merged row's number loses corrections | the work on entries that part | Open |
+| `rights` 820049: an undo of a merged row's number loses corrections | the work on entries that part | Open then, and [mended since](entries-that-part.md#back-to-the-number-that-joined-them) |
 
 The exception had passed the whole suite in virtual time, and came in one fresh seed of 300. Compiling each batch's files against the earlier jar named its author in a minute.
 

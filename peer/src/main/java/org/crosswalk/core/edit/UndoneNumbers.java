@@ -94,6 +94,7 @@ final class UndoneNumbers {
         IntPredicate isHome =
                 peer -> peer == row.life().birth().origin() || row.births().any(birth -> birth.origin() == peer);
         return row.isShared()
+                || row.births().size() > 1
                 || Arrays.stream(RowNumber.columns(row.rel()))
                         .mapToObj(row::winner)
                         .allMatch(cell -> !cell.isCorrection()
