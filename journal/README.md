@@ -13,6 +13,7 @@ Begin with [third-core](third-core.md).
 | [third-core](third-core.md) | why there is a third core, and the designs that lost, with their commits |
 | [two-cores-side-by-side](two-cores-side-by-side.md) | how it lands beside the second |
 | [the-take-over](the-take-over.md) | deleting the second core, what was lost with it, and the layers of folders |
+| [the-size-of-the-core](the-size-of-the-core.md) | what was tidied, and why the core has not shrunk |
 | [third-judges](third-judges.md) | the simulator, the sequential run and the oracle of holds |
 
 ### Meaning
