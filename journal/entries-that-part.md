@@ -137,6 +137,23 @@ The ledger now leaves five more cases open, each with its reason in `Ledger` or 
 
 Every batch was fresh, and had mostly new causes. A design that might end them is to keep each entry in a life of its own for good, and merge only for readers, as rows with ids are. That changes every stored row, and was not tried.
 
+## Four seeds that had passed before
+
+Four seeds failed after the third pass, and passed at 3925fc24. We took all for regressions, and looked in vain for the commits. But the ledger had changed too, and it skips a step that it leaves open. So each engine was played under each ledger.
+
+| seed | old engine, old ledger | old engine, new ledger | new engine, old ledger | new engine, new ledger |
+|---|---|---|---|---|
+| 920860 | passes | passes | fails | fails |
+| 920120, 921497, 5420330 | passes | fails | passes | fails |
+
+Only the first was a regression. To compare two commits, play both under one judge.
+
+| seed | cause | cure |
+|---|---|---|
+| 920860 | Since ef2f5e23 a cascade leaves an exam of both entries to follow by itself. A merged row under a corrected key was not counted as the row that they had left, so the exam could go to the entry that had left first | Only the entries that this row still had are asked (`Referents.lessEarlierLeavers`) |
+| 920120 | One campus typed a third peer's number into its own entry. The merged row's key was then no correction, so none went home to the other entry | That entry reads its key by itself (`Derivation.keyOfThisEntry`) |
+| 5420330 | A renumbered entry made way for a newcomer, and joined a row that was there already. That did not count as leaving its code, so the newcomer got the same id | It counts (`IdChoice.hasJoinedANamesake`) |
+
 ## What is left
 
 Seeds are those of `LEDGER --with SHARED`.
@@ -144,10 +161,9 @@ Seeds are those of `LEDGER --with SHARED`.
 - A third peer's value, note or filled id is written for one entry of a merged row, and found through ghosts. It goes with the wrong one, or is lost, if the entries have had further numbers or one goes back to a former one (`a-correction-goes-back-with-the-entry-that-takes-the-first-code`, 908058, 908463, 920663, 920866, 921149, 921508, 921796, 921889). A correction that is undone after one entry has ended can come back (902192).
 - An exam that two peers have entered follows its parents as one row, by its first entry (904854, 906604, 920459, 920505, 920810). That can also end in a hold or a refusal (921226, 921708).
 - An exam that was written for both entries goes back to the first number with either (910511). An exam that is moved to the other entry, or corrected while one goes back, can show twice (906988, 921442).
-- If one campus gives its entry the number that a third peer has given to both unheard, the other entry can lose it (920120). That history passed at 3925fc24.
-- On a one-way diamond, a peer with ids renumbers both entries, and one campus then gives its own the same number and the first to a newcomer. That peer shows only the newcomer (seed 5420330 of `LEDGER`). It passed at 3925fc24, and the change that broke it is not known.
+- A name that is typed on a flat exam which two peers have entered goes when that exam is deleted (921497; 3925fc24 does the same). The steps: `a` has a table of students and enters R1. While it is offline, the flat campus `c` renumbers her to R3, and each enters her exam in C2. Once both are online, `c` corrects her name and deletes the exam, which `a` accepts. `a` shows the first name again. The edit is an update of `c`'s own entry, and ends with that. The ledger takes it for a correction of `a`'s entry too, which promise 4 keeps at home.
 - On a diamond with ids, the undo of a third peer's number can end in a hold (920028).
-- While a peer is away, a deleted student (908226), a correction (908583) or an exam (910359, 920860) can show under the wrong number. The last passed at 3925fc24, where a cascade wrote the exam for one entry. That lost 902260 for good.
+- While a peer is away, a deleted student (908226), a correction (908583) or an exam (910359) can show under the wrong number.
 - Two campuses renumber their student to one number in a table that nothing refers to, and a third peer gives the next. That was reported to leave her under both. It did not in 80 generated scenarios. Without `accept_deletes` her homes keep her, as after any new key for such a row.
 - An offline flat exam for a number that has passed on is held at home, but mappings read its name, so its campus shows that on the new owner's exams. The gathered claim could carry the noted parent, and be dropped where another has the number. That changes what the commonest mapping sends, and does not help a home with ids, so it was not built.
 - A laptop of format 11 that renumbers a visitor logs a delete and an insert. Its campus's regrade of her exam is then listed as orphaned. One of format 14 keeps the regrade. Both were tried by hand, on real peers.

@@ -73,7 +73,7 @@ record Derivation(
         if (spot.atom() == target.anchor
                 && position >= 0
                 && !witness.is(row.witnesses().get(0))) {
-            Cell key = row.winner(spot.column());
+            Cell key = keyOfThisEntry(row, spot.column());
             return List.of(
                     key.isCorrection()
                                     && key.value().equals(witness.part().key().get(position))
@@ -114,6 +114,20 @@ record Derivation(
         return cells.getFirst().taint().isEmpty() || !row.rel().isName(spot.column())
                 ? cells
                 : leastTaintedFirst(cells);
+    }
+
+    /** Another campus may have typed a corrected number into its own entry since. This entry still has that number only by the correction. */
+    private Cell keyOfThisEntry(Image row, int column) {
+        Cell key = row.winner(column);
+        Tau entry = witness.claim().birth();
+        boolean isCorrectedHere = !key.isCorrection()
+                && row.rel().isParent
+                && witness.statement().isEntry()
+                && !entry.equals(row.support().birth())
+                && row.parts().stream()
+                        .flatMap(part -> part.life().marks.stream())
+                        .anyMatch(mark -> mark.column() == column && mark.birth().equals(entry));
+        return isCorrectedHere ? CorrectedKey.cell(row.rel(), row.parts(), witness, column) : key;
     }
 
     /**
