@@ -126,7 +126,8 @@ record Derivation(
                 && !entry.equals(row.support().birth())
                 && row.parts().stream()
                         .flatMap(part -> part.life().marks.stream())
-                        .anyMatch(mark -> mark.column() == column && mark.birth().equals(entry));
+                        .anyMatch(
+                                mark -> mark.column() == column && mark.birth().equals(entry));
         return isCorrectedHere ? CorrectedKey.cell(row.rel(), row.parts(), witness, column) : key;
     }
 

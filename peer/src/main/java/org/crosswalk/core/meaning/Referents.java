@@ -227,7 +227,11 @@ final class Referents {
         List<Image.Piece> merged = lives.stream()
                 .filter(piece -> births.size() > 1 && piece.life().births.hasAll(births))
                 .toList();
-        Image.Piece last = latest(parents, merged.isEmpty() ? lives.stream() : merged.stream(), births);
+        List<Image.Piece> heirs = merged.isEmpty() ? lessEarlierLeavers(parents, lives, births) : merged;
+        if (heirs.isEmpty()) {
+            return null;
+        }
+        Image.Piece last = latest(parents, heirs.stream(), births);
         if (!last.life().isLive()) {
             // Of several rows that were one, the last to leave has taken the children along.
             Claim heir = last.life().statements.getFirst().claim();
@@ -240,6 +244,20 @@ final class Referents {
         }
         Image parent = asItself(parents, last, births);
         return !last.life().isLive() && hasAnotherId(parent, reference, written) ? null : parent;
+    }
+
+    /** A merged row under a corrected key is no ghost yet. The entries that had left it before have no claim to its children all the same. */
+    private List<Image.Piece> lessEarlierLeavers(Rel parents, List<Image.Piece> lives, Stamps births) {
+        return births.stream()
+                .filter(_ -> births.size() > 1)
+                .flatMap(birth -> tables.world.find(parents.renamed(), List.of(Rel.entryOfBirth(birth))).stream())
+                .flatMap(key -> tables.world.state(parents, key).lives(parents).stream())
+                .filter(row -> row.isRekeyed && row.births.hasAll(births))
+                .max(Comparator.comparing((Life row) -> row.left))
+                .map(Life::entries)
+                .filter(stayers -> stayers.any(births::has))
+                .map(stayers -> State.minus(lives, piece -> !piece.life().births.any(stayers::has)))
+                .orElse(lives);
     }
 
     /**
