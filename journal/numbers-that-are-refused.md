@@ -24,7 +24,7 @@ An undo only stops saying a number. The former one must come from home again, an
 | **Apply the undo, and refuse it unless the former number shows** (`UndoneNumbers.watch`) | Chosen. One check of the result took the place of a condition for each story |
 | **Also refuse it beyond a relay, over a host's number, and for most swaps** | Chosen. These show well at first, and go wrong elsewhere |
 
-A home's undo of its own swap looks plain, but is refused beyond a relay too. With that one condition taken out, 7 of 400 such stories on lines of three or four lost an exam. Five were the undo's doing. In two the swap itself was wrong, which is still open.
+A home's undo of its own swap looks plain, but is refused beyond a relay too. With that one condition taken out, 7 of 400 such stories on lines of three or four lost an exam. Five were the undo's doing. In two the swap itself was wrong, which is [cured](#a-homes-own-swap).
 
 An attached database has committed its swap already. That is held until the numbers are swapped back (`AttachedSwapsTest`).
 
@@ -54,6 +54,20 @@ Each was traced by printing every event of its rows, and is a history in `lab/hi
 
 The ledger was wrong in four places, and a second reader accepted each change. A name that is typed on two flat exams outlasts one. A name that ends as it began is compared with what its author saw.
 A NULL is settled only when the value's author has heard. And an exam's move may be a delete and an insert, which an unseen delete need not take.
+
+## A home's own swap
+
+Three known issues passed a number at its home. We meant to refuse that, but variants showed that two were as wrong with a transaction for each number, so a refusal had no way on.
+In each, two exams of one course met under one key, for a different reason.
+
+| what happened | now |
+|---|---|
+| Ada's visit had ended, so her exam kept her number at the host. Bo's followed him onto that key, and only one spoke | A child does not follow onto one whose parent has left before, or onto one that is kept back in turn (`Referents.isKeptBack`). Home resolves both by their births. All 24 variants failed before, and pass |
+| An exam with an id followed its student by her id. That is made from her first code, so it did not make way for the next owner's. No outage or earlier number was needed | It follows by her present code, if she has come under that |
+| An absent peer's copy had followed its course. It was then displaced from the old key as a slow copy is, and took the followed row along | A copy that has followed is not displaced |
+
+Two forms of the second cure failed. Using the code only where the id is made from the old one left the swap wrong: for a round the id is the other student's, and the exam never came to rest.
+Using it always made a home with ids refuse its own swap, since no code is bound to a row that was entered there.
 
 ## What failed
 

@@ -3,8 +3,10 @@ package org.crosswalk.core.meaning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
@@ -120,6 +122,9 @@ final class Referents {
             for (Table.ForeignKey reference : rel.references) {
                 follow(new Image.Piece(speaker.key, child), reference, cells, notes);
             }
+            if (isKeptBack(new Image.Piece(speaker.key, child), cells, new HashSet<>())) {
+                Arrays.fill(cells, null);
+            }
             boolean follows = Arrays.stream(cells).anyMatch(Objects::nonNull);
             Arrays.setAll(cells, column -> cells[column] != null ? cells[column] : notes[column]);
             if (Arrays.stream(cells).anyMatch(Objects::nonNull)) {
@@ -133,6 +138,61 @@ final class Referents {
                         Claim.patch(child.birth, follows ? Claim.FOLLOWS : EarlierReferences.ONLY_NOTES, cells)));
             }
         }
+    }
+
+    /**
+     * Whether following would make it one with a child whose parent has left this peer before, or with one that is kept back in turn. That parent may live
+     * on elsewhere, and only one of the two would reach it. Readers see a child without its parent, so the new number is held.
+     */
+    private boolean isKeptBack(Image.Piece child, Cell[] followed, Set<Tau> asked) {
+        List<Value> wanted = new ArrayList<>(child.key());
+        for (int column : rel.key) {
+            if (followed[column] instanceof Cell cell) {
+                wanted.set(rel.keyPlace[column], cell.value());
+            }
+        }
+        if (wanted.equals(child.key()) || !asked.add(child.life().birth)) {
+            return false;
+        }
+        List<Value> key = List.copyOf(wanted);
+        return Lives.asWritten(tables.world.state(rel, key), rel).stream()
+                .filter(other -> !other.statements.isEmpty() && !other.births.any(child.life().births::has))
+                .filter(other -> CorrectedKey.of(rel, other).isEmpty())
+                .anyMatch(other -> stays(new Image.Piece(key, other), followed, asked));
+    }
+
+    private boolean stays(Image.Piece holder, Cell[] comer, Set<Tau> asked) {
+        Cell[] cells = new Cell[rel.width];
+        rel.references.forEach(reference -> follow(holder, reference, cells, new Cell[rel.width]));
+        return Arrays.stream(cells).anyMatch(cell -> cell != null && cell.kind() == Cell.Kind.ENTERED)
+                ? isKeptBack(holder, cells, asked)
+                : rel.references.stream().anyMatch(reference -> isLeftBehind(holder, reference, comer));
+    }
+
+    /** Whether its parent had left before another one got the number that is followed. */
+    private boolean isLeftBehind(Image.Piece holder, Table.ForeignKey reference, Cell[] comer) {
+        Rel parents = speaker.plan.rel(reference.parent());
+        int column = reference.columns().getFirst();
+        if (!(comer[column] instanceof Cell number)
+                || !reference.parentColumns().equals(parents.table.key())
+                || reference.columns().stream().anyMatch(part -> rel.keyPlace[part] < 0)) {
+            return false;
+        }
+        Stamps births = CorrectedKey.asWritten(
+                        rel, new Image.Witness(holder, holder.life().statements.getFirst()), column)
+                .parent();
+        List<Value> name = reference.columns().stream()
+                .map(part -> holder.key().get(rel.keyPlace[part]))
+                .toList();
+        return !births.any(number.parent()::has)
+                && tables.world.state(parents, name).lives(parents).stream()
+                        .anyMatch(ghost -> ghost.births.any(births::has)
+                                && !ghost.isRekeyed
+                                && !ghost.births.any(number.parent()::has)
+                                && ghost.left.isBefore(number.needs().last())
+                                && births.stream()
+                                        .flatMap(birth -> lives(parents, birth))
+                                        .noneMatch(elsewhere -> elsewhere.life().isLive()));
     }
 
     private void follow(Image.Piece child, Table.ForeignKey reference, Cell[] cells, Cell[] notes) {
@@ -162,7 +222,7 @@ final class Referents {
             int column = reference.columns().get(i);
             int name = reference.parentColumns().get(i);
             if (!isNamed(written.get(i), parent, name)) {
-                cells[column] = patch(written.get(i), column, spelled(parent, name, column))
+                cells[column] = patch(written.get(i), column, spelledApart(written.get(i), parent, name, column))
                         .needing(parent.winner(name).needs());
             }
         }
@@ -202,6 +262,23 @@ final class Referents {
         }
         Value meant = tables.binding.resolve(written.value());
         return parent.rel().table.columns().get(column).type().fitOrKeep(meant).equals(parent.values()[column]);
+    }
+
+    /**
+     * A child with an id is stored under its parent's code, and makes way for the next owner's by her present one, if she has come under that. Her id
+     * would not do: it may be made from the old code, and is another's for a round.
+     */
+    private Value spelledApart(Cell written, Image parent, int name, int column) {
+        return rel.naming != null
+                        && rel.isName(column)
+                        && parent.rel().naming instanceof int[] number
+                        && Unknown.CODE.is(written.value())
+                        && speaker.plan.codeOf(parent.rel(), parent.at(number)) instanceof Value code
+                        && parent.parts().stream()
+                                .anyMatch(part ->
+                                        part.life().isLive() && part.key().equals(List.of(code)))
+                ? code
+                : spelled(parent, name, column);
     }
 
     /** An id that is only bound to a real one may be bound to another later. */
