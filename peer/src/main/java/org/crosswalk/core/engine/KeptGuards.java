@@ -96,6 +96,11 @@ final class KeptGuards {
                 .noneMatch(life -> life.births().has(birth));
     }
 
+    /** Afterwards: whether the same row starts there under another birth, as when its author has recovered what an upgrade had taken over. */
+    private boolean isGivenAnew(Change start) {
+        return rowOf(start).stateAt(endOf(start.tau)).live(start.rel) != null;
+    }
+
     private static boolean endsAGuard(Change change) {
         return change.kind == State.END
                 ? change.body.exists()
@@ -159,7 +164,7 @@ final class KeptGuards {
     List<Change> toLog() {
         afterEnds.values().removeIf(rows -> !rows.isOneTakenBack());
         updates.values().removeIf(update -> !update.rows.isOneTakenBack());
-        takenBack.removeIf(start -> !hasNeverCome(start));
+        takenBack.removeIf(start -> !hasNeverCome(start) || isGivenAnew(start));
         if (isEmpty()) {
             return List.of();
         }
