@@ -18,6 +18,8 @@ Six of 1,000 fresh seeds from 1300000 failed at format 16.
 | 1300295 | A refused transaction comes to nothing by a new rank, and so leaves the list. The rank is changed back, and it is refused again | The judge takes it for accepted meanwhile |
 | 1300186 | A host has moved an exam, which hides it. Its home makes it one with another, and moves it on. It shows again, until any edit of a row under the first key makes `MovedDeletes` take the old delete along | No matter of rights. A delete and a move that have met are not decided again |
 
+Seed 1300827 failed later: a new rank changed a renumbered student's name, and no reader was told. `FormerViews` folded her row again by the former edition, but took the row under her former number from its checkpoint, which the new edition had just made. It now folds all rows on which a view rests.
+
 We had feared that a regrade needs a ghost's return to reach an exam which its laptop has renamed offline. It does not, since an edit is forwarded by its row's birth: `aRegradeReachesAnExamThatItHasRenamedOffline`.
 
 A laptop with `--may-delete` still cannot correct the key of a row of which it lacks columns, since [it would lose them](a-laptops-new-key-wiped-columns-that-it-lacks.md). That is refused.

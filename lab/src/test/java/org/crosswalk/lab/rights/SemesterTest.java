@@ -44,4 +44,9 @@ class SemesterTest {
     void aLaptopsUndoMayUncoverItsCampussValue() {
         rightsHold(810_009);
     }
+
+    @Test
+    void readersAreToldIfANewRankChangesWhatARowHasFromItsFormerNumber() {
+        rightsHold(1_300_827);
+    }
 }
