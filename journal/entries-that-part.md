@@ -154,11 +154,13 @@ Only the first was a regression. To compare two commits, play both under one jud
 | 920120 | One campus typed a third peer's number into its own entry. The merged row's key was then no correction, so none went home to the other entry | That entry reads its key by itself (`Derivation.keyOfThisEntry`) |
 | 5420330 | A renumbered entry made way for a newcomer, and joined a row that was there already. That did not count as leaving its code, so the newcomer got the same id | It counts (`IdChoice.hasJoinedANamesake`) |
 
+Seed 921149 was cured beside them. A correction that is typed under a former key is passed on to its row, and so is its undo. The earlier correction that the undo brings back was not (`StrayEdits.isRestored`).
+
 ## What is left
 
 Seeds are those of `LEDGER --with SHARED`.
 
-- A third peer's value, note or filled id is written for one entry of a merged row, and found through ghosts. It goes with the wrong one, or is lost, if the entries have had further numbers or one goes back to a former one (`a-correction-goes-back-with-the-entry-that-takes-the-first-code`, 908058, 908463, 920663, 920866, 921149, 921508, 921796, 921889). A correction that is undone after one entry has ended can come back (902192).
+- A third peer's value, note or filled id is written for one entry of a merged row, and found through ghosts. It goes with the wrong one, or is lost, if the entries have had further numbers or one goes back to a former one (`a-correction-goes-back-with-the-entry-that-takes-the-first-code`, 908058, 908463, 920663, 920866, 921508, 921796, 921889). A correction that is undone after one entry has ended can come back (902192).
 - An exam that two peers have entered follows its parents as one row, by its first entry (904854, 906604, 920459, 920505, 920810). That can also end in a hold or a refusal (921226, 921708).
 - An exam that was written for both entries goes back to the first number with either (910511). An exam that is moved to the other entry, or corrected while one goes back, can show twice (906988, 921442).
 - A name that is typed on a flat exam which two peers have entered goes when that exam is deleted (921497; 3925fc24 does the same). The steps: `a` has a table of students and enters R1. While it is offline, the flat campus `c` renumbers her to R3, and each enters her exam in C2. Once both are online, `c` corrects her name and deletes the exam, which `a` accepts. `a` shows the first name again. The edit is an update of `c`'s own entry, and ends with that. The ledger takes it for a correction of `a`'s entry too, which promise 4 keeps at home.
