@@ -36,9 +36,11 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
                                     || hasItsIdFromOthersToo(row, id)))
                     && !(travels && hasHiddenChild(draft.rel, part.key()));
             if (part.takesEdits() && !staysNamed) {
-                erase.accept(
-                        part,
-                        travels && !isOnlyOwn(row) ? Tau.max(latest, part.life().since()) : Tau.NONE);
+                // A move has not seen all that was typed until its row got the key that it leaves.
+                Tau saw = draft.isDeleted || draft.rel.isParent
+                        ? Tau.max(latest, part.life().since())
+                        : latest;
+                erase.accept(part, travels && !isOnlyOwn(row) ? saw : Tau.NONE);
                 hideAgain(draft.rel, part, erase);
             }
         }

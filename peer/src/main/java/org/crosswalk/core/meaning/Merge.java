@@ -127,6 +127,10 @@ final class Merge {
                     // A child that has been moved brings nothing of its former parent to the next.
                     continue;
                 }
+                if (said != null && p > 0 && said.isCorrection() && isCleared(column, said.age(), parts)) {
+                    // The sender's ghost of an earlier key has not heard of the NULL.
+                    continue;
+                }
                 boolean isOutdated = said != null
                         && rel.isName(column)
                         && wasRenamedSince(new Mark(patch.birth(), column, said), parts, witnesses);
