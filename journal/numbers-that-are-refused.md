@@ -52,6 +52,18 @@ Each was traced by printing every event of its rows, and is a history in `lab/hi
 | A child that names its parent is a second row | A filled id did not come back with its code | It is none |
 | A delete moves on only once its row has gone | A hidden exam was back while a route was behind | It moves at once, and only once |
 
+A second batch had one cause: an own exam is stored under one key and shows under another, and an edit stayed with the wrong one of the two.
+
+| what was believed | what happened | now |
+|---|---|---|
+| An author's new key for its exam outdates all earlier moves | A new code for the course took another peer's move back | The move is passed on for each reference that has kept its parent (`UnseenKeys`) |
+| An author deletes its exam under the key that it shows under | Under an unseen code it only ended, so a slower copy followed her number and joined the next exam | The delete and its undo go to that key too |
+| A move's delete has seen all until its row got that key | It took an older regrade along, which its author had not seen | It has seen the inserts |
+| A moved exam's forerunner leaves as it comes | The author's was stored under an older or a later key | All own ghosts that it has replaced count |
+| A row comes to a key once | It had followed its parent there before its author entered it there, and lost a NULL | Both times count |
+| A hidden row hears of its next key under its last | It had been away meanwhile | Its delete waits for it under any key |
+| A NULL clears only what was typed here | A neighbour's ghost went on sending the cleared name | It clears those corrections too |
+
 The ledger was wrong in four places, and a second reader accepted each change. A name that is typed on two flat exams outlasts one. A name that ends as it began is compared with what its author saw.
 A NULL is settled only when the value's author has heard. And an exam's move may be a delete and an insert, which an unseen delete need not take.
 
@@ -59,7 +71,8 @@ A NULL is settled only when the value's author has heard. And an exam's move may
 
 - Keeping a ghost's correction while its heir lacks that route was not built. A route that has ended for good would keep an undone value for good.
 - On a triangle whose home lacks a column, the other two take each other's NULL for an echo, and take their own back in turns until round 40 of every insert. Letting that NULL stand changed nothing, since a speaker remembers only what it said before the transaction.
-- A regrade that a move has not seen is lost if the mover has recoded the course. Neither a later end for the ghost nor a delete that has seen less cured it.
+- A regrade that a move had not seen was lost if the mover has recoded the course. Neither a later end for the ghost nor a delete that has seen less cured it alone. It had two causes, which the second table above has.
+- `UnseenKeys` was first run as part of a row's whole speaker. That also buried the copies of an exam which had only got a new key, so it now runs beside `Referents`.
 
 ## Results
 
@@ -77,4 +90,4 @@ The histories with a `known gap` in `lab/histories`, and the rows of the [known 
 
 - **An undo during an outage** is half of what remains. Its peer has lost the value from before, or keeps an echo under another key. `UnansweredUndos` mends only some of that.
 - **A flat exam's ghost** goes on returning a corrected name. An own exam that is undone leaves no ghost, so nothing takes that back.
-- **A move of another peer's exam** is still a delete and an insert, or loses to its author's cascade. Making it a correction would end that kind.
+- **A move of another peer's exam** is still a delete and an insert where exams have no ids. Making it a correction would take several special cases away.
