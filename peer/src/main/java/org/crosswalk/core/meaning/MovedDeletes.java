@@ -72,8 +72,8 @@ final class MovedDeletes {
                     && ghost.entered().isSome()
                     // A slower route may still give it under this key.
                     && (!ghost.isHidden || rel.hasOneRowForABirth)
-                    // A row that has been away can come back under a new key, and nothing be heard under this one.
-                    && (item.txn.equals(speaker.txn) || (delete.isOwn() && rel.hasOneRowForABirth))) {
+                    // Its origin's undo can bring it back under a new key, with nothing heard under this one.
+                    && (item.txn.equals(speaker.txn) || (ghost.isDead && delete.isOwn() && rel.hasOneRowForABirth))) {
                 List<Image.Piece> heirs = State.minus(
                         heirs(speaker, ghost),
                         heir -> hasMetBefore(heir, delete, speaker.txn)
