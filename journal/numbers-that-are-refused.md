@@ -61,7 +61,7 @@ A second batch had one cause: an own exam is stored under one key and shows unde
 | A move's delete has seen all until its row got that key | It took an older regrade along, which its author had not seen | It has seen the inserts |
 | A moved exam's forerunner leaves as it comes | The author's was stored under an older or a later key | All own ghosts that it has replaced count |
 | A row comes to a key once | It had followed its parent there before its author entered it there, and lost a NULL | Both times count |
-| A hidden row hears of its next key under its last | Its home had deleted it, and undid that after a new number | Its delete waits for it under any key. Doing so for rows that home had not deleted hid another exam in a scenario |
+| A hidden row hears of its next key under its last | Its home had deleted it, and undid that after a new number | Its delete waits for it under any key. Doing so for a row that home had moved since hid another exam in a scenario |
 | A NULL clears only what was typed here | A neighbour's ghost went on sending the cleared name | It clears those corrections too |
 
 The ledger was wrong in four places, and a second reader accepted each change. A name that is typed on two flat exams outlasts one. A name that ends as it began is compared with what its author saw.
@@ -81,8 +81,9 @@ A NULL is settled only when the value's author has heard. And an exam's move may
 | 2,000 from 830000 | 3925fc24 | 24 |
 | 2,000 from 840000 | with the first refusals and six cures | 6 |
 | 2,000 from 881000 | 754f6f42 | 11, of which 5 stay wrong once all are online. Each fails at 3925fc24 too |
+| 500 from 7720000 | with the second batch | 3. Each fails without that batch too |
 
-The last two lines are fresh seeds, and the ledger's changes count in them. No run shows that the later cures have lowered the rate.
+The last three lines are fresh seeds, and the ledger's changes count in them. No run shows that the later cures have lowered the rate.
 
 ## What is left
 

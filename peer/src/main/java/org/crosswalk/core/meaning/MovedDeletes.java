@@ -77,6 +77,8 @@ final class MovedDeletes {
                 List<Image.Piece> heirs = State.minus(
                         heirs(speaker, ghost),
                         heir -> hasMetBefore(heir, delete, speaker.txn)
+                                || (!item.txn.equals(speaker.txn)
+                                        && heir.life().lastCame().isAfter(delete.stamp()))
                                 || hasLeftADeletedParent(speaker, heir, delete));
                 if (rel.hasOneRowForABirth || !delete.isOwn() || isAlone(heirs, ghost, speaker.txn)) {
                     heirs.forEach(heir -> speaker.erase(event(speaker, item, heir, delete)));
