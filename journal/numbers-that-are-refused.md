@@ -106,3 +106,4 @@ The histories with a `known gap` in `lab/histories`, and the rows of the [known 
 - **An undo during an outage** is half of what remains. Its peer has lost the value from before, or keeps an echo under another key. `UnansweredUndos` mends only some of that.
 - **A flat exam's ghost** goes on returning a corrected name. An own exam that is undone leaves no ghost, so nothing takes that back.
 - **A move of another peer's exam** is still a delete and an insert where exams have no ids. Making it a correction would take several special cases away.
+- **An edit between an unseen move and its author's next number** is lost (seed 881755). That number ends the edit's mark and repeats the value as an insert, which the moved exam does not read. Reading such values from the author's last ghost was not tried.
