@@ -72,10 +72,13 @@ final class MovedDeletes {
                     && ghost.entered().isSome()
                     // A slower route may still give it under this key.
                     && (!ghost.isHidden || rel.hasOneRowForABirth)
-                    && item.txn.equals(speaker.txn)) {
+                    // Its origin's undo can bring it back under a new key, with nothing heard under this one.
+                    && (item.txn.equals(speaker.txn) || (ghost.isDead && delete.isOwn() && rel.hasOneRowForABirth))) {
                 List<Image.Piece> heirs = State.minus(
                         heirs(speaker, ghost),
                         heir -> hasMetBefore(heir, delete, speaker.txn)
+                                || (!item.txn.equals(speaker.txn)
+                                        && heir.life().lastCame().isAfter(delete.stamp()))
                                 || hasLeftADeletedParent(speaker, heir, delete));
                 if (rel.hasOneRowForABirth || !delete.isOwn() || isAlone(heirs, ghost, speaker.txn)) {
                     heirs.forEach(heir -> speaker.erase(event(speaker, item, heir, delete)));
