@@ -151,7 +151,7 @@ The first four were known. The others are the failures among 600 from 970000, wi
 | 820045 | a wrong answer | The change stream misses that a recoded course, which that campus had entered too, lost its title. It shrinks only to 25 transactions on a ring with offerings, and is not traced |
 | 970250 | holds depend on arrival | A campus recodes a course that another has entered too. A third holds that only if it hears one transaction at a time. It fails at 3925fc24 too |
 | 970551 | a needless hold | It fails at 3925fc24 too, and is not traced |
-| 970414 | stored rows differ | A patch of NULLs is left on an own course, which the sequential run lacks. It passes at 3925fc24, and also fails with this page's notes switched off |
+| 970414 | stored rows differ | Cured. A course that parts ends the values that stay behind (`LeftCorrections`). When their sender took them back the row looked the same, so its speaker was not woken to withdraw those ends |
 
 ## Not cured
 

@@ -37,6 +37,16 @@ final class LeftCorrections {
                                         support.isOwn() || support.claim().is(Claim.REKEYED)));
     }
 
+    /** The row then looks the same when the sender takes such a value back, but its end has to go too. */
+    static boolean haveEndedAny(Rel rel, State item) {
+        return item.inputs.size() > 1
+                && mayBeIn(rel, item)
+                && item.inputs.stream()
+                        .filter(input -> !input.claim().exists())
+                        .flatMap(patch -> Arrays.stream(patch.claim().cells()))
+                        .anyMatch(cell -> cell != null && cell.isTombstone());
+    }
+
     static void speak(Speaker speaker, Image row) {
         Rel rel = speaker.rel;
         if (!mayBeIn(rel, speaker.tables.world.sibling(rel, speaker.key))
