@@ -66,7 +66,8 @@ In each, two exams of one course met under one key, for a different reason.
 | An exam with an id followed its student by her id. That is made from her first code, so it did not make way for the next owner's. No outage or earlier number was needed | It follows by her present code, if she has come under that |
 | An absent peer's copy had followed its course. It was then displaced from the old key as a slow copy is, and took the followed row along | A copy that has followed is not displaced |
 
-Of 120 fresh stories of this kind on lines, triangles and diamonds, 4 failed before, and one does now. There the relays displace the absent peer's copies before those can follow, so home's support for both exams comes and goes.
+Of 120 fresh stories of this kind on lines, triangles and diamonds, 4 failed before, and one after these three. There the relays displaced the absent peer's copies before those could follow.
+So a copy is not displaced by one that was written for another parent either, and all 120 pass. They were no longer fresh for that last cure.
 
 Two forms of the second cure failed. Using the code only where the id is made from the old one left the swap wrong: for a round the id is the other student's, and the exam never came to rest.
 Using it always made a home with ids refuse its own swap, since no code is bound to a row that was entered there.
