@@ -92,25 +92,35 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
             if (moved.claim().cell(column) instanceof Cell echo
                     && echo.isCorrection()
                     && !visibility.isRemote(echo.author())) {
-                rows
-                        .find(
-                                row.rel.byBirth,
-                                List.of(Rel.entryOfBirth(moved.claim().birth())),
-                                null,
-                                Integer.MAX_VALUE)
-                        .stream()
+itemsOf(moved.claim()).stream()
                         .filter(former -> !former.id.equals(row.id) || CorrectedKey.isShownBy(moved.claim()))
                         .filter(former -> showsUndo(former, echo.author()))
                         .forEach(former -> gaps.add(new Gap(former, echo.author(), moved.source(), column)));
+            } else if (moved.claim().cell(column) == null && CorrectedKey.isShownBy(moved.claim())) {
+                // The undo of a number has brought the row back here, and the undo of the update has ended the echo.
+                row.events.reversed().stream()
+                        .filter(event -> event.kind == State.EDIT
+                                && event.source == State.OWN
+                                && event.body.cell(column) != null)
+                        .map(event -> event.txn)
+                        .filter(update -> row.events.stream().anyMatch(event -> undoes(event, update)))
+                        .findFirst()
+                        .ifPresent(update -> gaps.add(new Gap(row, update, moved.source(), column)));
             }
         });
     }
 
+    private List<Row> itemsOf(Claim support) {
+        return rows.find(row.rel.byBirth, List.of(Rel.entryOfBirth(support.birth())), null, Integer.MAX_VALUE);
+    }
+
+    private boolean undoes(Event event, Tau update) {
+        return event.kind == State.UNDO && event.body.latest().equals(update) && visibility.shows(event);
+    }
+
     private boolean showsUndo(Row item, Tau update) {
         rows.reach(item, update);
-        return item.events.stream()
-                .anyMatch(event ->
-                        event.kind == State.UNDO && event.body.latest().equals(update) && visibility.shows(event));
+return item.events.stream().anyMatch(event -> undoes(event, update));
     }
 
     /** A row never lacks its name or a reference. */
@@ -148,13 +158,13 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
 
     /** The last value that the source had given by then, and has not taken back. */
     private @Nullable Cell givenBefore(Tau txn, Gap gap, Claim now) {
-        rows.reach(gap.edited, txn);
-        for (Statement old : visibility.stateBefore(gap.edited, txn).inputs()) {
+        Row item = itemBefore(txn, gap.edited, now);
+        for (Statement old : visibility.stateBefore(item, txn).inputs()) {
             // A row that follows its parent here is given by this peer, with what its source has said.
             if ((old.source() >> Integer.SIZE == gap.source >> Integer.SIZE || CorrectedKey.isShownBy(now))
                     && old.claim().birth().equals(now.birth())
                     && old.claim().route().equals(now.route())
-                    && (old.source() == gap.source || now.cell(gap.column) != null)
+                    && (old.source() == gap.source || now.cell(gap.column) != null || CorrectedKey.isShownBy(now) || !item.id.equals(gap.edited.id))
                     && old.claim().cell(gap.column) instanceof Cell given) {
                 if (!isTakenBack(given, old.source(), gap)) {
                     return given;
@@ -163,6 +173,18 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
             }
         }
         return null;
+    }
+
+    /** The row may have had another key then. */
+    private Row itemBefore(Tau txn, Row edited, Claim now) {
+        return wasThere(edited, txn) || !now.is(Claim.MOVED)
+                ? edited
+                : itemsOf(now).stream().filter(item -> wasThere(item, txn)).findFirst().orElse(edited);
+    }
+
+    private boolean wasThere(Row item, Tau txn) {
+        rows.reach(item, txn);
+        return visibility.stateBefore(item, txn).inputs().stream().anyMatch(input -> input.claim().exists());
     }
 
     /** Whether another peer's transaction has left nothing but the echo of an own update. */

@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
@@ -70,7 +72,21 @@ final class UndoneNumbers {
                     row,
                     "was given to a row of %s, which is no neighbour".formatted(plan.peerName(home)));
             require(hasItsHomesNumber(row.before) || peers.areAPair(), row, "has replaced a correction");
+            require(!keepsCorrections(row, world), row, "has been replaced by a host, whose other corrections rest on it");
         }
+    }
+
+    /** An own row that a host has renumbered stays stored under the undone number. Only that number would follow it to the former one before the host answers. */
+    private static boolean keepsCorrections(Renumbering row, World world) {
+        Rel rel = row.change.rel;
+        return row.after.own() instanceof Image.Piece own
+                && world.state(rel, own.key()).lives(rel).stream()
+                        .filter(life -> life.isRekeyed() && life.births().has(row.change.body.birth()))
+                        .flatMap(life -> life.patches().stream())
+                        .anyMatch(patch -> IntStream.range(0, rel.width)
+                                .anyMatch(column -> rel.keyPlace[column] < 0
+                                        && patch.cell(column) instanceof Cell cell
+                                        && cell.hasComeHome()));
     }
 
     /** Returns a check for when it is applied: a former number must show at once, also while nobody answers, and a later one must stay. */

@@ -1,6 +1,7 @@
 package org.crosswalk.core.meaning;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,17 @@ final class BuriedCorrections {
         return Arrays.stream(cells).allMatch(Objects::isNull)
                 ? null
                 : Statement.of(copy.source(), Claim.patch(copy.claim().birth(), Claim.DISPLACED, cells));
+    }
+
+    /** A new id at its home leaves the row under the same key here. */
+    static boolean areOfARowIn(Statement input, List<Statement> inputs) {
+        return are(input)
+                && inputs.stream()
+                        .map(Statement::claim)
+                        .anyMatch(support -> support.exists()
+                                && support.is(Claim.MOVED)
+                                && !support.is(Claim.DISPLACED)
+                                && support.birth().equals(input.claim().birth()));
     }
 
     static boolean are(Statement input) {

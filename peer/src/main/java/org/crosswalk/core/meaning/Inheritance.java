@@ -59,8 +59,12 @@ final class Inheritance {
             return new Translation.Result(reference, choice, choice.route().visited(place, choice.route().isCopy));
         }
         boolean isHomesChoice = isReturn && choice.route().touches(target.table);
-        boolean isMoved =
-                !choice.isInsert() && choice.age().isAtLeast(answer.age()) && !isName && !isHomesChoice && isWinner;
+        boolean isMoved = !choice.isInsert()
+                && choice.age().isAtLeast(answer.age())
+                && !isName
+                && !isHomesChoice
+                && isWinner
+                && !onlyFollows(choice, match.rows()[spot.atom()]);
         Value stated = isReturn && !isName ? statedByHome(spot, isHomesChoice) : Value.NULL;
         boolean keepsItsOwn = isHomesChoice
                 && choice.value() instanceof Value.Placeholder
@@ -94,6 +98,17 @@ final class Inheritance {
                 answer,
                 isEcho || isStated,
                 isStated && !isEcho);
+    }
+
+    /** A reference that was written anew with its parent's new key has chosen no other parent, and so makes none of that one's values younger. */
+    private static boolean onlyFollows(Cell choice, Image parent) {
+        Tau txn = choice.age();
+        return choice.verb() == Cell.Verb.UPDATE
+                && parent.isParentOf(choice)
+                && parent.life().birth.isBefore(txn)
+                && parent.parts().stream()
+                        .map(Image.Piece::life)
+                        .anyMatch(life -> life.isMoved() && (life.since.equals(txn) || life.arrivals.has(txn)));
     }
 
     /** Whether it is a UNIQUE value of the parent that the reference names, in a table for which no mapping invents ids. */

@@ -423,6 +423,10 @@ public final class Life {
         return isDeleted;
     }
 
+    public boolean isRekeyed() {
+        return isRekeyed;
+    }
+
     public boolean isHidden() {
         return isHidden;
     }

@@ -91,6 +91,9 @@ public final class Rel {
     /** By column: the tables to which children take it as their own. */
     final int[][] inheritors;
 
+    /** By column: the tables of other peers in which it is a parent's. */
+    public final int[][] gatherers;
+
     /** By the index of the reading table; null for this one, and for those that never speak abroad. */
     Interest @Nullable [] interests;
 
@@ -167,6 +170,7 @@ public final class Rel {
         isRead = new boolean[width];
         isCircling = new boolean[width];
         inheritors = new int[width][0];
+        gatherers = new int[width][0];
         byKey = new Access(this, key, -1);
         byBirth = listing("birth", state -> {
             List<Value> births = List.of();

@@ -14,8 +14,13 @@ final class UndoneCopies {
 
     /** At the peer that undoes the transaction. */
     static List<Statement> lessEchoes(Rel rel, List<Statement> inputs, Tau undone) {
-        return less(
+        // A ghost's copy tells nothing of what was before.
+        List<Statement> left = less(
                 inputs,
+                claim -> !claim.exists() && claim.is(Claim.LATE),
+                (column, cell) -> isPlainUpdate(rel, column, cell) && cell.author().equals(undone));
+        return less(
+                left,
                 claim -> claim.depth() > 0 || !claim.exists(),
                 (column, cell) -> (isPlainUpdate(rel, column, cell) || isBackFromAParent(rel, column, cell))
                         && cell.author().equals(undone)
