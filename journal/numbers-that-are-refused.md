@@ -51,6 +51,14 @@ Each was traced by printing every event of its rows, and is a history in `lab/hi
 | A flat neighbour can give several students for one birth | A note and a filled id were lost between two visits | The route tells them apart |
 | A child that names its parent is a second row | A filled id did not come back with its code | It is none |
 | A delete moves on only once its row has gone | A hidden exam was back while a route was behind | It moves at once, and only once |
+| A flat exam's ghost may return any correction that it had | An undone exam leaves no ghost at its author, so nothing took the name back | An inherited one counts only while its source's ghost repeats it (`Ghosts.lessUnheard`) |
+| A ghost's parent hears of all that is cleared | The NULL was typed under her later number, and the name stayed on the exam | Her heir is asked |
+| A reference that an edit has written is a move | A cascade in an exam with an id made her name younger than its own source. It went round a triangle, and was lost | One that only follows its parent is none (`Inheritance.onlyFollows`) |
+| What an update replaced is under the row's present key | An undo in an outage showed NULL, or a ghost's echo | Former keys are read, and that echo ends with the undo |
+| A buried correction counts only while no support does | A new id keeps the key at a relay, which dropped the remark | It counts beside its own row |
+
+Two undos are refused instead. A NULL on a flat exam has been accepted for her name before any name has come to it. And a home's undo of a number takes only the host's later number along, not its other corrections.
+Passing those on too was not built, since they would then be stored under two keys.
 
 The ledger was wrong in four places, and a second reader accepted each change. A name that is typed on two flat exams outlasts one. A name that ends as it began is compared with what its author saw.
 A NULL is settled only when the value's author has heard. And an exam's move may be a delete and an insert, which an unseen delete need not take.
@@ -75,6 +83,4 @@ The last two lines are fresh seeds, and the ledger's changes count in them. No r
 
 The histories with a `known gap` in `lab/histories`, and the rows of the [known issues](../docs/known-issues.md) that name them.
 
-- **An undo during an outage** is half of what remains. Its peer has lost the value from before, or keeps an echo under another key. `UnansweredUndos` mends only some of that.
-- **A flat exam's ghost** goes on returning a corrected name. An own exam that is undone leaves no ghost, so nothing takes that back.
 - **A move of another peer's exam** is still a delete and an insert, or loses to its author's cascade. Making it a correction would end that kind.

@@ -92,7 +92,7 @@ record UnansweredUndos(Rows rows, Visibility visibility, Row row) {
             if (moved.claim().cell(column) instanceof Cell echo
                     && echo.isCorrection()
                     && !visibility.isRemote(echo.author())) {
-itemsOf(moved.claim()).stream()
+                itemsOf(moved.claim()).stream()
                         .filter(former -> !former.id.equals(row.id) || CorrectedKey.isShownBy(moved.claim()))
                         .filter(former -> showsUndo(former, echo.author()))
                         .forEach(former -> gaps.add(new Gap(former, echo.author(), moved.source(), column)));
@@ -120,7 +120,7 @@ itemsOf(moved.claim()).stream()
 
     private boolean showsUndo(Row item, Tau update) {
         rows.reach(item, update);
-return item.events.stream().anyMatch(event -> undoes(event, update));
+        return item.events.stream().anyMatch(event -> undoes(event, update));
     }
 
     /** A row never lacks its name or a reference. */
@@ -164,7 +164,10 @@ return item.events.stream().anyMatch(event -> undoes(event, update));
             if ((old.source() >> Integer.SIZE == gap.source >> Integer.SIZE || CorrectedKey.isShownBy(now))
                     && old.claim().birth().equals(now.birth())
                     && old.claim().route().equals(now.route())
-                    && (old.source() == gap.source || now.cell(gap.column) != null || CorrectedKey.isShownBy(now) || !item.id.equals(gap.edited.id))
+                    && (old.source() == gap.source
+                            || now.cell(gap.column) != null
+                            || CorrectedKey.isShownBy(now)
+                            || !item.id.equals(gap.edited.id))
                     && old.claim().cell(gap.column) instanceof Cell given) {
                 if (!isTakenBack(given, old.source(), gap)) {
                     return given;
@@ -179,12 +182,16 @@ return item.events.stream().anyMatch(event -> undoes(event, update));
     private Row itemBefore(Tau txn, Row edited, Claim now) {
         return wasThere(edited, txn) || !now.is(Claim.MOVED)
                 ? edited
-                : itemsOf(now).stream().filter(item -> wasThere(item, txn)).findFirst().orElse(edited);
+                : itemsOf(now).stream()
+                        .filter(item -> wasThere(item, txn))
+                        .findFirst()
+                        .orElse(edited);
     }
 
     private boolean wasThere(Row item, Tau txn) {
         rows.reach(item, txn);
-        return visibility.stateBefore(item, txn).inputs().stream().anyMatch(input -> input.claim().exists());
+        return visibility.stateBefore(item, txn).inputs().stream()
+                .anyMatch(input -> input.claim().exists());
     }
 
     /** Whether another peer's transaction has left nothing but the echo of an own update. */

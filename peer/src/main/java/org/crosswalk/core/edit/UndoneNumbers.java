@@ -72,7 +72,10 @@ final class UndoneNumbers {
                     row,
                     "was given to a row of %s, which is no neighbour".formatted(plan.peerName(home)));
             require(hasItsHomesNumber(row.before) || peers.areAPair(), row, "has replaced a correction");
-            require(!keepsCorrections(row, world), row, "has been replaced by a host, whose other corrections rest on it");
+            require(
+                    !keepsCorrections(row, world),
+                    row,
+                    "has been replaced by a host, whose other corrections rest on it");
         }
     }
 

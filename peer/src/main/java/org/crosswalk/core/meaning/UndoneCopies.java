@@ -18,7 +18,8 @@ final class UndoneCopies {
         List<Statement> left = less(
                 inputs,
                 claim -> !claim.exists() && claim.is(Claim.LATE),
-                (column, cell) -> isPlainUpdate(rel, column, cell) && cell.author().equals(undone));
+                (column, cell) ->
+                        isPlainUpdate(rel, column, cell) && cell.author().equals(undone));
         return less(
                 left,
                 claim -> claim.depth() > 0 || !claim.exists(),
