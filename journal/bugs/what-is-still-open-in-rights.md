@@ -14,7 +14,7 @@ Six of 1,000 fresh seeds from 1300000 failed at format 16.
 |---|---|---|
 | 1300854 | A laptop's move of its own exam was refused, and its next move accepted. The campus had the exam twice, and one regrade changed both | The second is refused too, until the row is moved back (`RowsThatHaveLeftTest`) |
 | 1300232, 1300902 | A laptop undoes its own value or insert in a row within its rights. That uncovers a NULL outside them, or takes along another's remark on the laptop's entry | No right is passed. The judge does not allow it yet |
-| 1300630 | A laptop moves a draft that is one with another entry. Its own entry then shows as final | Open: the laptop had typed nothing outside its rights, but the result is |
+| 1300630 | A laptop moves a draft that is one with another entry. Its own entry then shows as final | The laptop refuses the move, if it knows of the other entry (`RowsThatHaveLeftTest`). The campus does not test for it |
 | 1300295 | A refused transaction comes to nothing by a new rank, and so leaves the list. The rank is changed back, and it is refused again | The judge takes it for accepted meanwhile |
 | 1300186 | A host has moved an exam, which hides it. Its home makes it one with another, and moves it on. It shows again, until any edit of a row under the first key makes `MovedDeletes` take the old delete along | No matter of rights. A delete and a move that have met are not decided again |
 

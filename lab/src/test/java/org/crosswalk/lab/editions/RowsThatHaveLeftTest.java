@@ -67,6 +67,23 @@ class RowsThatHaveLeftTest {
     }
 
     @Test
+    void anOwnExamThatTheCampusHasEnteredTooIsEnteredAnewAndNotMoved() {
+        LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
+        net.cluster.host("pad").setOffline(true);
+        net.edit("pad", "put exam 3 ada L1", "put exam 5 ada L1 C");
+        net.edit("north", "put exam 3 ada L1 A");
+        net.cluster.host("pad").setOffline(false);
+        net.cluster.runUntilQuiet();
+
+        assertThatItIsForbidden(net, "set exam 3 id 4");
+        net.edit("pad", "set exam 3 grade B", "set exam 5 id 6");
+        net.edit("pad", "delete exam 3", "put exam 4 ada L1 B");
+
+        assertThat(net.rows("south", "exam")).isEqualTo("1 ada L1 B, 2 cy A1 C, 4 ada L1 B, 6 ada L1 C");
+        assertThat(net.refused()).isEmpty();
+    }
+
+    @Test
     void aRegradeThatCrossesANewKeyCountsAndIsNoOrphan() {
         LimitedLaptop net = new LimitedLaptop(1, true, Map.of(), EXAMS, "read student");
         net.cluster.host("pad").setOffline(true);

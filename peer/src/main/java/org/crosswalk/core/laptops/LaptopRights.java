@@ -138,6 +138,19 @@ final class LaptopRights {
                         .anyMatch(c -> new UnsentColumns(plan, rel.table).has(row.values(), c));
     }
 
+    /**
+     * At the laptop: whether a change takes an own entry out of a row that others have entered too, where its rights test that row. The entry would
+     * go on with values that the others' had covered, and that need not meet the test.
+     */
+    boolean partsATestedRow(Change change, Tables shown) {
+        Rel rel = change.rel;
+        return (change.kind == State.ERASE || change.kind == State.END)
+                && !rel.isBindings()
+                && shown.row(rel, change.row) instanceof Image row
+                && row.isShared()
+                && !limit(rel).rights().writesEverywhere(Set.copyOf(rel.table.key()));
+    }
+
     private boolean hasLeft(Rel rel, List<Integer> columns, List<Value> values, Past past, Tables shown) {
         return !isWhole(rel, new HashSet<>())
                 && past.rows(rel, columns, values).isEmpty()

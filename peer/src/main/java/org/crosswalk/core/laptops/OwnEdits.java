@@ -58,7 +58,24 @@ public final class OwnEdits {
                         ForbiddenException.CODE,
                         "this laptop lacks columns of " + change.rel.table.title()
                                 + ", which a new key would lose; change the key at its campus"))
+                .or(() -> changes.stream()
+                        .filter(change -> entering.contains(change.edit)
+                                && own.partsATestedRow(change, shown)
+                                && !isOfACascade(change))
+                        .findFirst()
+                        .map(change -> new Outcome.Refused(
+                                ForbiddenException.CODE,
+                                "another peer has entered that row of " + change.rel.table.title()
+                                        + " too; delete it, and enter it under the new key")))
                 .orElse(null);
+    }
+
+    /** The other entries then follow the parent as well. */
+    private boolean isOfACascade(Change change) {
+        return changes.stream()
+                .anyMatch(other -> other.edit == change.edit
+                        && change.rel.table.foreignKeys().stream()
+                                .anyMatch(key -> key.parent().equals(other.rel.table.name())));
     }
 
     /** What an undo does is known only once it is applied. */
