@@ -56,6 +56,21 @@ class UpgradePointTest {
                 .containsExactly(Verdict.SAME);
     }
 
+    /** Such a swap is refused now, so only an old log has one, and the judge cannot retype it. */
+    @Test
+    void aSwapThatAHostMadeInOneTransactionUnderFormat16Stands() throws IOException {
+        Recording recording = Recording.read(
+                Recording.fileOf(FOLDER.resolve("3925fc24"), "a-host-has-swapped-numbers-in-one-transaction"));
+        Scenario scenario = new Scenario(Path.of(recording.name()), recording.text());
+
+        assertThat(recording.points()).extracting(Recording.Point::isWhole).containsExactly(false, true);
+        for (Recording.Point point : recording.points()) {
+            var playing = new UpgradePoint(scenario, scenario.virtualNetwork(), point, UpgradePoint.Moment.AT_REST);
+            playing.play();
+            assertThat(playing.upgraded()).isEqualTo(point.contents());
+        }
+    }
+
     /** The old release logged an accepted delete beside an insert just as one that was not accepted, which must erase nothing. */
     @Test
     void anUpgradeCannotTellWhetherTheDeleteBeforeAResitWasAccepted() throws IOException {
