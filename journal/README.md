@@ -107,6 +107,7 @@ Begin with [third-core](third-core.md).
 | [holds-that-were-missing](holds-that-were-missing.md) | where the simulator's oracle and the engine disagreed, and which was wrong |
 | [references-of-earlier-logs](references-of-earlier-logs.md) | rows from before an upgrade did not follow a host's new number |
 | [a-registrars-stories](a-registrars-stories.md) | losses in plain use that no judge had played, and the record at format 16 |
+| [the-record-at-format-17](the-record-at-format-17.md) | fresh seeds, stories, upgrades and faults after the last fixes, and verdicts on changed judges |
 | [entries-that-part](entries-that-part.md) | a student whom two campuses have entered, and numbers that cannot reach everybody |
 | [taken-out-again](taken-out-again.md) | cures that broke other things, and their commits |
 | [deletes-and-undos](deletes-and-undos.md) | what deletes, NULLs and undos reach |

@@ -21,6 +21,8 @@ The list was drawn up by somebody who wrote none of the peer's code.
 | I9 | Twin ids never merge two rows in silence. | No random judge |
 | I10 | History follows a row through a new key or a filled id, and names who entered each value. | No random judge plays new keys against history |
 | I11 | A correction that has reached its row's origin stays there when the visit ends. One that a laptop made before it heard of that end still gets there. | `term`; `LEDGER` (`VISITS`) |
+| I12 | A refused swap or undo of numbers names a way on, which works. A plain new number, and its plain undo at home or at a neighbour, are never refused. | `LEDGER` (`Renumberings`); the scenarios that the known issues name; [stories](the-record-at-format-17.md) |
+| I13 | An exam for a student who has gone under another number never shows under her number's next owner, and his exam gets no id that was filled in for hers. | `simulate` (`Foundlings`); scenarios |
 
 ## Waiting, limits and accidents
 
@@ -32,6 +34,7 @@ The list was drawn up by somebody who wrote none of the peer's code.
 | W4 | An `apply`, `restore` or `attach` that cannot be sure changes nothing, says why, and names a way on. An upgrade is not refused for a hold or an absent laptop. | Their own tests; no record |
 | W5 | A limited laptop may change what was within its rights in what it had been sent. Nothing later takes an accepted edit back. | `rights` |
 | W6 | Stored data of every release opens whole. | `EarlierReleaseTest`, `UpgradeTest`, `UnfinishedWorkTest` |
+| W7 | `apply` refuses a change that could take kept rows away, until their mapping is back or they are copied. | `KeptSourcesTest`; no record |
 
 ## An attached PostgreSQL
 
@@ -41,6 +44,7 @@ The list was drawn up by somebody who wrote none of the peer's code.
 | P2 | A row is the same row only if the log says so. A key that now stands for somebody else is a delete and an insert, or a stop. | `RandomAdministrationTest` |
 | P3 | A newly shared column, or a database that is attached again, enters only what its applications have written. | The connector's own tests |
 | P4 | What `attach` cannot follow, or would harm, is refused when it starts. | The connector's own tests |
+| P5 | Without the log, a student or course with any other shared value stops `attach`, until somebody vouches for it. | `AttachedWithoutTheLogTest`; no record |
 
 ## Promised, and not yet there to check
 
