@@ -72,7 +72,7 @@ The three of those five that we read had a host's number that the old release ha
 
 ## Earlier scripts
 
-Of 284 scripts of earlier finds, 274 print OK at 3925fc24, among them all that lose a grade by a new number. Three fail for a cost, and two for a limit of `attach`. Five proved nothing: three lack an old release or nginx, one could not decide, and the one for a recovery that spins ran out of its five minutes.
+Of 279 scripts of earlier finds, 269 print OK at 3925fc24, among them all that lose a grade by a new number. Three fail for a cost, and two for a limit of `attach`. Five proved nothing: three lack an old release or nginx, one could not decide, and the one for a recovery that spins ran out of its five minutes.
 The scripts on disks, guards, storage, libraries, heavy loads and upgrades were not run.
 
 ## Changed judges and proofs
