@@ -18,17 +18,17 @@ final class FrameWriter {
 
     private final Meta meta;
     private final Limits limits;
-    private final Strain strain;
+    private final OwnLoad ownLoad;
     private final Pages pages;
     private final Deposits deposits;
     private final Outboxes outboxes;
     private final Horizon horizon;
     private final Withdrawals withdrawals;
 
-    FrameWriter(Delivery delivery, Meta meta, Limits limits, Strain strain) {
+    FrameWriter(Delivery delivery, Meta meta, Limits limits, OwnLoad ownLoad) {
         this.meta = meta;
         this.limits = limits;
-        this.strain = strain;
+        this.ownLoad = ownLoad;
         pages = delivery.pages;
         deposits = delivery.deposits;
         outboxes = delivery.outboxes;
@@ -101,7 +101,7 @@ final class FrameWriter {
         entry.isKnownAsLate = isLate && !link.isRecovering && body.length > 0;
         entry.body = null;
         entry.departure = link.isBehind()
-                ? link.pace.depart(entry.weight, link.window.unanswered(), nowMs, strain.lateMs())
+                ? link.pace.depart(entry.weight, link.window.unanswered(), nowMs, ownLoad.lateMs())
                 : null;
         return true;
     }
@@ -136,7 +136,7 @@ final class FrameWriter {
                 || link.taken > link.toldTaken
                 || deposits.owesConfirmation(link)
                 || !link.inbox.isEmpty()
-                || strain.isDeaf();
+                || ownLoad.isDeaf();
         boolean isUrgent = link.untoldBytes * 4L >= limits.untakenBytes()
                 || link.flow.owesEcho()
                 || held != link.toldHeld
@@ -163,7 +163,7 @@ final class FrameWriter {
         }
         Encoder sections = link.out == null ? NOTHING : link.out;
         Encoder messages = link.messages == null ? NOTHING : link.messages;
-        boolean isBusy = strain.isBusy() || (!link.inbox.isEmpty() && !meta.isRecovering);
+        boolean isBusy = ownLoad.isBusy() || (!link.inbox.isEmpty() && !meta.isRecovering);
         Encoder out = new Header(
                         meta.life,
                         link.life,

@@ -34,7 +34,7 @@ final class Presence {
         BEHIND
     }
 
-    private final Strain own;
+    private final OwnLoad own;
     private State state = State.AWAITED;
     private boolean isConnected;
 
@@ -45,7 +45,7 @@ final class Presence {
     private long weightSinceTimeOut;
     private long busyAtMs = Long.MIN_VALUE;
 
-    Presence(Strain own) {
+    Presence(OwnLoad own) {
         this.own = own;
     }
 

@@ -212,7 +212,7 @@ final class Destination {
     }
 
     private boolean isRivals(Home other) {
-        return !Seal.isSealed(other.key())
+        return !HomeKeyCipher.isSealed(other.key())
                 && target.rivals.stream()
                         .anyMatch(term -> other.key()
                                 .get(target.atom.table().key().indexOf(term.column()))
@@ -225,7 +225,7 @@ final class Destination {
                 || translation.namesItsParent(target.atom.table().key().get(i))
                 || rule.isInvented(
                         Atoms.term(target.atom, target.atom.table().key().get(i)));
-        return Seal.isSealed(home.key())
+        return HomeKeyCipher.isSealed(home.key())
                 ? IntStream.range(0, key.size()).noneMatch(isId)
                 : IntStream.range(0, key.size())
                         .anyMatch(i ->

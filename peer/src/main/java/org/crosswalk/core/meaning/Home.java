@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row that another came from. A return is addressed to it.
  *
- * @param key as it is stored there, or sealed by {@link Seal} if no mapping has selected it
+ * @param key as it is stored there, or sealed by {@link HomeKeyCipher} if no mapping has selected it
  * @param isOriginal the other row is a copy of it, and was not gathered from it
  * @param canMove it is an original that was entered there, so a correction may give it another key
  */
@@ -49,7 +49,7 @@ public record Home(int table, Tau birth, List<Value> key, boolean isOriginal, bo
     }
 
     boolean isOpen() {
-        return !Seal.isSealed(key) && key.stream().anyMatch(Value::isReal);
+        return !HomeKeyCipher.isSealed(key) && key.stream().anyMatch(Value::isReal);
     }
 
     Home asSource() {

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class PresenceTest {
     private static final long NONE = Long.MAX_VALUE;
 
-    private final Strain own = new Strain();
+    private final OwnLoad own = new OwnLoad();
     private final Presence presence = new Presence(own);
 
     @BeforeEach

@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Head;
-import org.crosswalk.core.meaning.Seal;
+import org.crosswalk.core.meaning.HomeKeyCipher;
 import org.crosswalk.core.program.Atlas;
 import org.crosswalk.model.network.Mapping.Atom;
 import org.crosswalk.model.network.Mapping.Term;
@@ -87,7 +87,7 @@ record Subjects(List<Integer> columns, BitSet byId, List<Value> constants) {
             return head.subjectPlace() < 0 || head.subjectPlace() >= named.length ? null : named[head.subjectPlace()];
         }
         int place = head.atom.table().key().indexOf(column(head));
-        boolean isReadable = place >= 0 && !byId.get(head.table) && !Seal.isSealed(address);
+        boolean isReadable = place >= 0 && !byId.get(head.table) && !HomeKeyCipher.isSealed(address);
         return isReadable && address.get(place).isReal() ? address.get(place) : null;
     }
 }

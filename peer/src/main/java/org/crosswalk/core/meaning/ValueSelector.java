@@ -15,7 +15,7 @@ import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the values that a match sends. News replaces what its claim said, and an echo is not sent. */
-final class News {
+final class ValueSelector {
     private final Derivation derivation;
     private final Speaker speaker;
     private final Atlas atlas;
@@ -29,7 +29,7 @@ final class News {
     private final boolean isReturn;
     private final Map<Address, Cell[]> said = new LinkedHashMap<>(2);
 
-    News(Derivation derivation, Translation translation, Destination destination) {
+    ValueSelector(Derivation derivation, Translation translation, Destination destination) {
         this.derivation = derivation;
         speaker = derivation.speaker();
         atlas = derivation.speaker().plan.atlas;
@@ -187,7 +187,7 @@ final class News {
         for (int column : target.identity) {
             Value value = translation.identity(column).cell().value();
             boolean differs = destination.kind() == Destination.Kind.MOVE
-                    && (Seal.isSealed(to.key())
+                    && (HomeKeyCipher.isSealed(to.key())
                             || !Unknown.usual(to.key()
                                             .get(target.atom.table().key().indexOf(column)))
                                     .equals(Unknown.usual(value)));

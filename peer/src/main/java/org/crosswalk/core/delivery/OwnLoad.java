@@ -1,7 +1,7 @@
 package org.crosswalk.core.delivery;
 
 /** How busy this peer itself is. One that has been busy or asleep must not blame its neighbours for the time that has passed. */
-final class Strain {
+final class OwnLoad {
     private static final long OVERSLEPT_MS = 1_000;
 
     /** It is busy when its turns have lately taken this much more than half of the time. */

@@ -13,7 +13,7 @@ import org.crosswalk.model.value.Value;
  * Hides the key of a {@link Home} that no mapping has selected. A sealed key is three values: NULL, with which no true key begins; a tag,
  * by which any peer can test it for equality; and the encrypted key, for when a return is addressed to it.
  */
-public final class Seal {
+public final class HomeKeyCipher {
 
     /** The tag is tested only against the one key that a mapping computes for the same row, so 41 bits are plenty. */
     private static final int UNUSED_TAG_BITS = 23;
@@ -21,7 +21,7 @@ public final class Seal {
     private final Tags tags;
     private final SivCipher own;
 
-    Seal(Tags tags, byte[] peerKey) {
+    HomeKeyCipher(Tags tags, byte[] peerKey) {
         this.tags = tags;
         own = new SivCipher(peerKey, "keys of homes");
     }
