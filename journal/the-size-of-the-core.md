@@ -6,7 +6,13 @@
 
 | lines, with comments | ddbad5c7 | format 17 |
 |---|---|---|
-TABLE
+| `meaning` | 13,421 | 18,685 |
+| `admission` | 11,842 | 13,208 |
+| `delivery` | 7,023 | 7,173 |
+| `edit` | 3,124 | 4,322 |
+| `engine` | 4,081 | 4,606 |
+| `replay` | 4,193 | 4,675 |
+| the whole core | 66,315 | 71,175 |
 
 ## What was done
 
