@@ -283,9 +283,13 @@ final class Merge {
                                                 && !stated.value().equals(followed.value())));
     }
 
-    /** Likewise if the source has not followed it. What the name needs says when it was given. */
+    /**
+     * Likewise if the source has not followed it. What the name needs says when it was given. A copy keeps its id when its source's row gets another,
+     * so only its support tells that it has moved.
+     */
     private static boolean wasRenamedSince(Mark name, List<Image.Piece> parts, List<Image.Witness> witnesses) {
-        return (parts.size() > 1 || parts.getFirst().life().arrivals.size() > 0)
+        Life row = parts.getFirst().life();
+        return (parts.size() > 1 || row.arrivals.size() > 0 || (!witnesses.isEmpty() && row.isMoved()))
                 && name.cell().isCorrection()
                 && witnesses.stream()
                         .allMatch(now -> !now.statement().isOwn()
