@@ -81,7 +81,7 @@ With the option, 1,200 students got a new number. Three campuses were offline, a
 | memory; disk, afterwards | 61.8; 6.4 GiB | 57.3; 5.8 GiB | |
 
 **The rows are right, and the cores ran out.** Every kind of edit was about as late, and the five slowest were new grades that were due between seconds 94 and 103. The long turns queued for a core for five sixths of their work.
-The engines took 23% more for each derived row, but the compilers added more than they did. We guess that strained peers began to [optimise their code](optimising-a-crowd.md), which strained the others. That was not tested.
+The engines took 23% more for each derived row, but the compilers added more than they did. We guessed that strained peers began to [optimise their code](optimising-a-crowd.md), which strained the others. **That was wrong**: see below.
 
 These two runs do not say what new numbers alone cost. The option also brings the outage and the cascades, and its run came first on that machine, where even the load took 28% more for a row. Next: repeat both in the other order, and run `--offline 1` without new numbers.
 

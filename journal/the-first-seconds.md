@@ -57,6 +57,26 @@ The short list left twice as much to compile at the peak.
 
 **What is left.** Sockets, TLS, RocksDB and SQLite are not in the dry run. Some 240 methods of the JDK, which are compiled before the rehearsal records, keep code that counts. A peer has 10 MiB more after its start.
 
+## The head start did not finish
+
+Eight peers of 300 are optimised while the crowd starts. But each asked for one method at a time, and shared its core equally with those that were starting. So the largest went on compiling under the first load, out of its own claim to the cores.
+And at rest all peers had the least claim, so the largest had to earn theirs again in the first seconds of a peak.
+
+Now a peer has a least claim by its part of the machine's stored bytes, takes it before it warms up, and asks for 25 methods at a time until it serves.
+These are single runs of 20 s straight after a start, with 300 peers and 6 million rows of seed 5171 on 32 cores. The rows were not checked. The switches are in 383a7526 and c137127a.
+
+| | all answer after | c000's optimising compiler in the run | p99 of the first 4 s; of all 20 |
+|---|---|---|---|
+| before | 64, 66 s | 9.0, 9.2 s | 3.5, 2.6; 2.4, 2.2 s |
+| the least claim, only once a peer serves | 67, 66 s | 10.3, 8.9 s | 2.7, 3.3; 2.3, 2.9 s |
+| all three, on another machine, whose host took up to three cores | 87 s | under 1.6 s | 3.4; 4.4 s |
+| all three and [plain lists](fifth-cost-of-a-row.md), on that machine | 95 s, with the rehearsal | under 1.7 s | 3.1; 2.5 s |
+
+So all eight now finish, which frees nearly half a core at the largest campus. **These runs show no gain in the first seconds' latency.**
+
+**Looked at, and left.** Of a middling engine's samples in its first 25 s, 5% were in the interpreter, spread over 69 methods. The JDK's methods that keep counting took under 0.5%.
+Making new cursors of RocksDB took about 1%. c137127a keeps them for 16 writes, but they then pin memtables at idle peers, and a load left 60.8 GiB against 59.7, once each. It was not taken.
+
 ## On three machines
 
 The questions for separate machines were whether 100 peers on 8 cores still serve again within 90 s, and whether the full size holds with 40 ms between three such machines.

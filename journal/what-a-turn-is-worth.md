@@ -42,6 +42,28 @@ The first four fit **1.05 ms a turn, and 14.5 cores for the rows**. So turns are
 
 A tick that follows the queue within 0.3 s, and not 2 s, was tried twice beside the usual one, in both orders. Its p99 was 2.29 against 1.68 s, and 1.80 against 1.58 s.
 
+## The shape of the tick
+
+**That last conclusion did not hold.** The tick grew with the 1.7th power of how long a thread queues, to 200 ms at 3.3 times its running time. Each peer's measure is noisy, so a few peers had very long ticks while over six cores were idle, and the busiest had next to none.
+
+300 peers, 6 million rows, seed 5171, 5,000 edits a second, 32 cores. The switches are in c137127a. Each cell is one run of 30 s, with no restart between runs and no check of the rows. The second series ran in the opposite order, on [plain lists](fifth-cost-of-a-row.md).
+Peers optimise themselves between runs, so **later runs are favoured**, and those of the second series follow two idle minutes. Only the first series has a run of the old tick to compare with, and that came first.
+
+| | first series: p50; p99, s | edits over 1.5 s, of 150,000 | µs a row | idle cores | second series: p50; p99, s |
+|---|---|---|---|---|---|
+| the old tick | 0.78; 1.78 | 3,987 | 1,294 | 6.6 | 0.84; 1.80, before those minutes |
+| at most 55 ms | 0.62; 1.40 | 320 | 1,284 | 5.9 | 0.51; 1.15 |
+| a memory of 8 s, and not 2 | 0.72; 1.69 | 3,020 | 1,306 | 5.5 | 0.49; 1.03 |
+| a niceness of at most 9, and not 15 | 0.69; 1.54 | 2,074 | 1,301 | 4.5 | 0.43; 1.30 |
+| a niceness of up to 19 | 0.69; 1.97 | 5,756 | 1,272 | 4.6 | 0.48; 1.32 |
+| three fifths of the old tick | 0.55; 1.37 | 557 | 1,274 | 4.2 | 0.47; 1.20 |
+| 30 ms for each time that it queues, up to 20 ms, as the least | 0.58; 1.46 | 1,264 | 1,235 | 4.6 | 0.52; 1.87 |
+
+The three that flatten the curve had the best medians of the first series, and the second series tells little apart. So the tick is now a straight line, which lies between those three: 28 ms for each time that a thread queues as long as it runs.
+It still reaches 200 ms, which an overload needs. **That line was not itself run beside the old curve**; it ran at [the full size](where-the-time-goes.md#with-an-even-tick-abbccc91).
+
+In most of those runs the late edits were those of the first second, although the peers' code was warm. So a peak's first second is slow for another reason too: the tick begins at nothing, idle peers are compiling, or the driver's own JVM is cold. We have not told those apart.
+
 ## Why optimising does not pay during a peak
 
 This is reckoned from [earlier trials](optimising-a-crowd.md), and was not run. 25 s of compiling take 30% off a peer's thread, and the best 4 s of them take 4%. So there is no small set of methods with most of the gain.
