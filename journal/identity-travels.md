@@ -83,7 +83,14 @@ With the option, 1,200 students got a new number. Three campuses were offline, a
 **The rows are right, and the cores ran out.** Every kind of edit was about as late, and the five slowest were new grades that were due between seconds 94 and 103. The long turns queued for a core for five sixths of their work.
 The engines took 23% more for each derived row, but the compilers added more than they did. We guessed that strained peers began to [optimise their code](optimising-a-crowd.md), which strained the others. **That was wrong**: see below.
 
-These two runs do not say what new numbers alone cost. The option also brings the outage and the cascades, and its run came first on that machine, where even the load took 28% more for a row. Next: repeat both in the other order, and run `--offline 1` without new numbers.
+These two runs do not say what new numbers alone cost. The option also brings the outage and the cascades, and its run came first on that machine, where even the load took 28% more for a row.
+
+The same run with `--renumber`, of the same commit, on another machine of that kind, was valid: p99 3.8 s, slowest 6.6 s, acknowledged in 406 ms, 1,591 µs a row.
+
+**The compilers were not the cause.** After an outage the driver waits 20 s on an idle network, in which half of the cores optimise, and it counts those seconds too. So the µs a row of such runs are too high by about a sixth.
+A third run, of 90 s at 383a7526, was sampled apart: the compilers had 592 s in all, and only 194 of them by the end of the load. Of the 136 peers that began to optimise, two were strained. The rule for strained peers was therefore left as it is.
+That run was barely valid: p99 6.1 s, slowest 9.6 s. From second 16 on the engines took 23 to 25 cores, the compilers 1.3 to 1.8 and the collector about one, and 1.3 to 2.5 were idle. A plain week has 22, 1.1, 0.5 and 4.
+So the machine is simply full, and a slower one tips over. The rehearsal had no new numbers, so every peer compiled their code at the peak; it has them now.
 
 ## What is left
 
