@@ -152,7 +152,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [optimising-a-crowd](optimising-a-crowd.md) | optimised code for 300 JVMs, without a slow start |
 | [who-writes](who-writes.md) | whose bytes a crowd writes, and why the first run after a load was void |
 | [the-first-seconds](the-first-seconds.md) | what a peak costs straight after a start, and on three machines |
-| [what-a-turn-is-worth](what-a-turn-is-worth.md) | why neither fewer turns nor optimising at the peak paid |
+| [what-a-turn-is-worth](what-a-turn-is-worth.md) | the shape of the tick, and why optimising at the peak does not pay |
 | [fourth-cost-of-a-row](fourth-cost-of-a-row.md) | fewer operations, less allocation and a compressed log |
 | [fifth-cost-of-a-row](fifth-cost-of-a-row.md) | plain lists and streams in the jar, and rows with many former numbers |
 | [numbers-that-overtake](numbers-that-overtake.md) | why a swap in three quick transactions was dear on a triangle, and a twelfth number |

@@ -92,6 +92,11 @@ A third run, of 90 s at 383a7526, was sampled apart: the compilers had 592 s in 
 That run was barely valid: p99 6.1 s, slowest 9.6 s. From second 16 on the engines took 23 to 25 cores, the compilers 1.3 to 1.8 and the collector about one, and 1.3 to 2.5 were idle. A plain week has 22, 1.1, 0.5 and 4.
 So the machine is simply full, and a slower one tips over. The rehearsal had no new numbers, so every peer compiled their code at the peak; it has them now.
 
+**That did not cure it.** A fourth run, of 120 s at 2e072ed2, was void and the worst of all: p50 6.6 s, p99 21 s, slowest 44 s, acknowledged in 10.8 s. None of 4,290,532 rows differed, and 5.4% were held with nothing missing.
+The engines had 3,065 s of a core, as in the first void run, 0.6 cores were idle, and the host took 0.9. Its load also took 586 µs a row, where the same load took 401 on another machine that day. The five slowest edits all came from c063, between seconds 80 and 85, and we do not know why.
+That commit has [the even tick](what-a-turn-is-worth.md#the-shape-of-the-tick), which on so full a machine is about 145 ms where the old one was 200. **It may have made the overload worse**, and the two were not compared there.
+Next: compare those ticks in this week, run `--offline 1` without new numbers, and take off the engines the three cores that this week adds.
+
 ## What is left
 
 - **Little code has gone.** `PassedKeys`, `Following`, the pins of `Drafts` and `TakeOvers` still serve the references without a note: those without a cascade, and gathered parents. `TakeOvers` also serves a new key for another peer's exam.

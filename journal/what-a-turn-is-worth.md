@@ -1,6 +1,6 @@
 # What a turn is worth, and why a peak cannot pay for optimising
 
-**Question.** Two levers were thought to be large: fewer turns, and a few cores for the optimising compiler during the peak. **Neither gave a change that we kept.**
+**Question.** Two levers were thought to be large: fewer turns, and a few cores for the optimising compiler during the peak. **Neither gave a change that we kept.** Later [an even tick](#the-shape-of-the-tick) did, with more turns and not fewer.
 
 ## Method
 

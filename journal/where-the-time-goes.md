@@ -110,14 +110,47 @@ Why the last were last:
 - **In the second and third runs** the first ten seconds were the worst. The third's longest turns came then, and mostly queued for a core. The second also had syncs of 0.8 s at second 57.
 - **The time on disk is now the kernel's writing of SQLite's pages.** It left those 4.5 GB dirty for the first 500 s of the first run. In the other two it wrote about 50 MB/s of them from the first minute on, and the disk's flushes fell from over 4,000 a second to about 1,000 at the worst. That these go together was not tested apart.
 
+## The same seed at 966ed79c
+
+One run of 600 s, first after the load, was valid: p99 2.15 s, slowest 5.4 s, acknowledged in 209 ms, 1,478 µs a row. None of 59.8 million rows differed. The five slowest edits came from c001 and c002, in seconds 1.5 to 2.5.
+The load took 707 s, and left 76 GiB and 685 bytes a row, which were 756 after the run. The edit of 17 s did not come again, and its cause is still not known.
+
+## With an even tick: abbccc91
+
+It has [the even tick](what-a-turn-is-worth.md#the-shape-of-the-tick), [a head start that finishes](the-first-seconds.md#the-head-start-did-not-finish) and [plain lists](fifth-cost-of-a-row.md). The network is a new one, of seed 60917, on another machine of the same kind, so **the gain over 966ed79c is not that of an alternating comparison**.
+Each run is of 5,000 edits a second, straight after a start. After the second none of 60,748,206 rows differed.
+
+| | start | load | first after the load, 600 s | second, 60 s |
+|---|---|---|---|---|
+| took; limit | 69 s; 3.4 s | 813 s; 150 s | | |
+| an edit, from when due: typical; slowest 1%; slowest 0.1%; slowest | | | 0.63; 1.51; 2.2; 3.7 s | 0.71; 2.05; 2.5; 3.6 s |
+| the slowest 1% of those due in seconds 0 to 4; 4 to 8 | | | 3.3; 1.1 s | 2.7; 1.4 s |
+| acknowledged, slowest 1% | | | 178 ms | 241 ms |
+| cores in user code; kernel; idle or waiting for the disk | 27.9; 2.0; 2.0 | 29.9; 1.9; 0.1 | 23.2; 3.2; 4.7 | 22.7; 3.4; 5.1 |
+| engines: computing; on disk; waiting for a core | | 7.4; 0.1; 36.8% | 6.6; 1.2; 9.9% | 6.5; 8.6; 10.4% |
+| c000: computing; on disk; idle | | 60; 2; 13% | 54; 6; 20% | 46; 21; 15% |
+| µs a derived row | | 558 | 1,439 | 1,410 |
+
+In the first run the slowest 1% took 1.1 to 1.2 s until second 192, about 1.3 until 448, and up to 1.85 s after that. All five slowest edits of each run were due between seconds 1.1 and 2.1.
+The look at a long turn's stack now waits until the turn has lasted 200 ms, since that thread took 4.8% of eight overloaded peers. Its gain was not measured apart, nor was that of rehearsing new numbers.
+
 ## What stands in the way
 
-The peak takes 27 cores against a limit of 1.5, and a typical edit 1.0 to 1.7 s against 8 to 140 ms. So we are far from twice the limit.
+The peak takes 26 cores against a limit of 1.5, and a typical edit 0.6 s against 8 to 140 ms. So we are far from twice the limit. Three runs of three on fresh seeds have not been made.
 
-1. **A slowest edit of 17 s, where 999 in 1,000 take under 4.** Next: have the driver name its slowest edits, with their times and the registries that were last, and run this seed again.
-2. **A row costs 15 times the prototype's**, and nearly three times what it costs in the load, where turns are large. With nine cores in ten busy, each hop waits for a tick, and [other ticks were no better](what-a-turn-is-worth.md). So the slowest 1% miss 2 s all the time, and not in stalls: counted from the answer, their running figure stayed between 2.5 and 2.9 s from second 120 of the first run on.
-3. **The copies for SQL keep 4 GB of pages dirty**, by writing 290 MB/s into the cache. While the kernel writes those out, the three largest campuses wait for the disk for a quarter to a third of their time. A usual Linux does that every 30 s. Next: dirty fewer pages, or sync a batch while the next turn runs.
-4. **A campus has one thread.** That is two thirds of the load's time, and the limit on [twelve machines](the-last-campus.md), at between 7,500 and 10,000 edits a second.
+| must that is missed | what stands in the way |
+|---|---|
+| 2 s from the first second | Only the first four seconds miss it. [Warm peers are often late then too](what-a-turn-is-worth.md#the-shape-of-the-tick), so more warming is not the whole cure. Next: begin a peak with a tick, and warm the driver |
+| 10 s in a week with new numbers and an outage | [It takes the last idle cores](identity-travels.md#grading-week-with-new-numbers-is-void), and was void in two runs of four |
+| 10,000 edits a second; 500 µs a row | A row costs 15 times the prototype's, in the first compiler's code, with a flat profile. It needs compiled code that processes share, or half the work for a row. With enough cores the next limit is [a campus's one thread](the-last-campus.md), which is also two thirds of the load's time |
+| 100 peers on 8 cores serve again in 90 s | Each takes 6.6 to 8 s of a core to start, much of it in compiling code that all have in common. It was not measured again |
+| 600 bytes a row | It is 705. [Encrypted copies of the logs](saving-the-copy.md#why-the-disk-grew-from-402-to-587-bytes-a-row) were nearly a third of a store when last counted |
+
+Two changes were weighed and **not built**, so their gain is only reckoned:
+
+- **Dirtying fewer pages of the copy for SQL.** A query makes its peer apply the waiting steps, and a row then writes some pages at random places. While the kernel writes those out, the largest campuses wait for the disk for a fifth to a quarter of their time, as in the second run.
+  A usual Linux does that every 30 s, and this one after ten minutes, so **the first run is the easier case**. The cure would be to answer queries from the copy and the recent steps together, which makes every join one of unions.
+- **Syncing a batch while the next turn runs.** In the first run c000 was on disk for 6% of its time, and idle for 20%. Nothing may be sent before its sync has ended, so a slow disk would delay a hop as much as now. It would raise the highest load of one campus, which 32 cores do not reach.
 
 ## 7673e4d9 against ddbad5c7, with few rows
 
