@@ -15,6 +15,9 @@ The commands are those of [the earlier record](promises-of-identity.md#the-recor
 | | that term again, to get the whole trace | | The same |
 | | `week --renumber` | 74 to 87 | No finding in 6,290 steps, and no difference in 63,332 rows |
 | | `faults` | 75 | **`ConnectedPeersGoOn` failed.** The other 12 passed |
+| f39d4669, 9303 | a term | 28 to 30 | No breach in 570 transactions |
+| | `week --renumber` | 28 to 31 | No finding in 6,857 steps, and no difference in 53,293 rows |
+| | `faults` | 31 to 41 | All 13 checkers passed |
 
 **The stack trace.** A restored peer learned that it was an old copy while its copy for SQL was being built. The engine answered that it was recovering, and `Follower` logged that as a failure and tried again. That code has not changed.
 
@@ -32,8 +35,10 @@ No author of a fix had used these. Each cell is the number that fail.
 | fa0cb118, 5530000 | 5 of 500 | | | | |
 | 24daa04e, 5640000 | 1 of 400 | 0 of 150 each | 0 of 60 | 1 of 20 | 0 of 120, and 3 slow |
 | 60955a07, 5750000 | 6 of 600 | | | | |
+| f39d4669, 5860000 | 5 of 800 | 0 and 1 of 150 | 0 of 60 | 1 of 20 | 0 of 120, and 1 slow |
 
-Every seed that is wrong here is wrong with the engine of 3925fc24 too. The slow ones were not compared. `simulate --only 5310097,5420064` lacks a hold by its oracle, which is not traced. The 17 files that were newly marked as known gaps at 24daa04e fail with that engine as well.
+That is 21 of 3,100 for `LEDGER`. Every seed that is wrong here is wrong with the engine of 3925fc24 too, but for the last term, 5860005. That tells another story there, and its shrunk script names a mapping under `stopped` with both engines, in ten runs of ten.
+The slow ones were not compared. `simulate --only 5310097,5420064` lacks a hold by its oracle, which is not traced. The 17 files that were newly marked as known gaps at 24daa04e fail with that engine as well.
 
 **A wrong guess.** We reported `LEDGER` 5420330 as a regression, since it passes at 3925fc24. But the judge had become stricter, and had left that edit out before. To compare engines, put the old `crosswalk.jar` first on the new lab's class path.
 
@@ -43,7 +48,7 @@ These are [the same kind](a-registrars-stories.md) as before, with outages, lost
 
 | where | stories | wrong | no rest in 25 s |
 |---|---|---|---|
-| virtual time, at several commits with the new refusals | 1,119, with about 700 ways on | 1 | 5, all on triangles |
+| virtual time, at several commits with the new refusals | 1,362, with about 850 ways on | 2, both the laptop's number | 5, all on triangles |
 | real peers, at fa0cb118 | 40 | 0 | |
 
 | find | now |
@@ -62,11 +67,11 @@ Real peers wrote stories with the old build, and were started with the new one. 
 
 | written by | opened by | stories | result |
 |---|---|---|---|
-| 3925fc24 | 95c474b9; 60955a07 | 20; 25 | Every row and hold was as before, and all stories ended right |
-| ddbad5c7, with numbers given only at home | 754f6f42; 60955a07 | 25; 20 | Likewise |
+| 3925fc24 | 95c474b9; 60955a07; f39d4669 | 20; 25; 20 | Every row and hold was as before, and all stories ended right |
+| ddbad5c7, with numbers given only at home | 754f6f42; 60955a07; f39d4669 | 25; 20; 15 | Likewise |
 | ddbad5c7, with numbers given by any peer | 95c474b9 | 20 | Six were wrong before the upgrade, and some rows changed in it. Five more were wrong once the laptop was back |
 
-The three of those five that we read had a host's number that the old release had logged, as a delete and an insert, while the laptop was away. In one, the laptop's new name for a student went to the student who had got her number. We did not check that ddbad5c7 alone ends in the same way.
+The three of those five that we read had a host's number that the old release had logged, as a delete and an insert, while the laptop was away. In one, the laptop's new name for a student went to the student who had got her number. We did not check that ddbad5c7 alone ends in the same way, and did not repeat this on a later commit.
 
 `UpgradePointTest` now has disks of 3925fc24 after a host's swap in one transaction, since no scenario can type that any more. `OldPlaying` recorded them, with today's names for two packages.
 
