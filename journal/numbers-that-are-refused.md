@@ -30,6 +30,8 @@ An attached database has committed its swap already. That is held until the numb
 
 ## What the way on costs
 
+These figures are from before [the three were paced](numbers-that-overtake.md).
+
 On a triangle with ids, a laptop and five exams, three transactions in a row took 50 s of a core, and 58 s at 3925fc24. With each arriving before the next they took 14 s.
 Each was run once, and includes the start of the JVM and the rest of the story. The profile is flat, so we guess at the number of rounds. The cause was not found.
 

@@ -148,3 +148,28 @@ gave 14,414 rows a second and a p99 of 152 ms, in one run on 16 cores: no gain. 
 slow campus, and had launched all five within seconds. The campus's queue for the registry grew to 2,738 messages. From the time that it passed about 550,
 the registry showed none of the campus's edits for over 40 s, and listed them as waiting for word from the campus. That fits
 `Completion.mayHearSeals`, which tells a leaf of no seal while its outbox is behind. The rule is unchanged at `10daf86`.
+
+## The third core on an overloaded machine
+
+These are of 2820f64b, on six shared cores at a load average of 70 to 150. They had Crosswalk at 0.6 and 0.8 times SymmetricDS's rows, where [a quiet machine](../docs/rivals.md) has a later commit at 1.0 and 2.2.
+The machine and the commit both differ, so that is no measure of a gain.
+
+| peers | | Crosswalk | SymmetricDS | ratio |
+|---|---|---|---|---|
+| 2 | rows a second | 13,213 (7,304 to 17,555) | 21,203 (15,746 to 28,377) | 0.6 |
+| | shown, p99 | 216 ms (67 to 247) | 477 ms (122 to 679) | 0.5 |
+| | shown, p50 | 122 ms (34 to 123) | 53 ms (49 to 201) | 2.3 |
+| | acknowledged, p99 | 173 ms (60 to 192) | 48 ms (28 to 105) | 3.6 |
+| 7 | rows a second | 4,052 | 4,894 | 0.8 |
+| | shown, p99 | 2.5 s | 4.3 s | 0.6 |
+| | shown, p50 | 1.6 s | 2.4 s | 0.7 |
+| | acknowledged, p99 | 291 ms | 46 ms | 6.4 |
+
+With two peers, the two systems' ranges overlap in every line.
+
+| | Crosswalk | PostgreSQL | ratio |
+|---|---|---|---|
+| the laptop's edit | 42 s (33 to 61) | 4.1 s (3.7 to 4.3) | 10 |
+| the campus's, p99 | 761 ms (615 to 6,222) | 721 ms (512 to 778) | 1.1 |
+| the campus's, slowest | 943 ms (668 to 6,242) | 727 ms (616 to 786) | 1.3 |
+| entering the backlog | 27 s (27 to 55) | 2.1 s (2.0 to 2.4) | 13 |

@@ -55,7 +55,7 @@ These are [the same kind](a-registrars-stories.md) as before, with outages, lost
 |---|---|
 | A host renumbers a visitor, and enters a newcomer under her number in the same transaction. One campus lost her | Refused, and right in two transactions |
 | A laptop renumbers a visitor, and later her home does. Beyond a relay that has the number as its key, the laptop keeps its own. It does at 3925fc24 too | Cured. The laptop's copy keeps its id, so `Merge` did not ask whether its source had renamed it since. It now asks that of any row that has moved: `5-homes-later-number-replaces-a-laptops-beyond-a-relay` |
-| On a triangle with ids, a swap by three transactions took 42 s of a core, nearly all in the third. In one transaction, which is refused now, it took about 6 s | Open. **So the refusal has made that swap far dearer** |
+| On a triangle with ids, a swap by three transactions took 42 s of a core, nearly all in the third. In one transaction, which is refused now, it took about 6 s | The refusal had made that swap far dearer. [Pacing](numbers-that-overtake.md) has since cured that in virtual time; this story was not timed again |
 | A student's twelfth number took 16 s, mostly in `Succession` | Cheaper, and listed |
 | The undo of a correction is refused as `not_null` after its origin has undone a later one | Listed |
 

@@ -6,13 +6,13 @@
 
 | lines, with comments | ddbad5c7 | format 17 |
 |---|---|---|
-| `meaning` | 13,421 | 18,685 |
+| `meaning` | 13,421 | 18,689 |
 | `admission` | 11,842 | 13,208 |
 | `delivery` | 7,023 | 7,173 |
 | `edit` | 3,124 | 4,322 |
 | `engine` | 4,081 | 4,606 |
 | `replay` | 4,193 | 4,675 |
-| the whole core | 66,315 | 71,175 |
+| the whole core | 66,315 | 71,179 |
 
 ## What was done
 
@@ -36,6 +36,6 @@ Each was a commit that changed no behaviour.
 ## Why cures add code
 
 Identity [travels](identity-travels.md), but a row is still *stored* under the key that people edit. So each new number is an end and a start at every peer, and each kind of edit must be carried from one to the other: a correction, a NULL, a delete, a fill, a move and the undo of each.
-Most new classes of `meaning` carry one of those. With them `one-database --judge LEDGER` went from one failure in 27 histories to about one in 100, and each sweep of fresh seeds still finds new kinds.
+Most new classes of `meaning` carry one of those. With them `one-database --judge LEDGER` went from one failure in 27 histories to about one in 150, partly by refusals and by edits that it now leaves out, and each sweep of fresh seeds still finds new kinds.
 
 Our wrong guess was that the kinds would run out. The review's measurement still stands: with rows stored under ids that travel, none of 3,000 histories went wrong. What is missing there is a way to make those ids that lets two campuses' entries merge by their number, and part again.
