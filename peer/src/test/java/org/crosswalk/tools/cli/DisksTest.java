@@ -119,7 +119,7 @@ class DisksTest {
         assertThat(List.of(site.students("north"), site.students("south"))).containsOnly(15_030);
 
         site.kill("north");
-        disk.fillUpTo(0);
+        disk.keepFull();
         assertThat(run(1, "up", site.net(), "--data", site.data())).contains("No space left");
         disk.makeRoom();
         site.up();
