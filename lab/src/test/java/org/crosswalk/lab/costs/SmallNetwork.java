@@ -31,6 +31,10 @@ final class SmallNetwork {
         return new Edit.Insert(network.peer(peer).tables().get(table), cells);
     }
 
+    Edit update(String peer, String table, Value key, int column, Value value) {
+        return new Edit.Update(network.peer(peer).tables().get(table), List.of(key), Map.of(column, value));
+    }
+
     List<Step.Change> rows(String peer, String table) {
         return bench.engine(peer).rows(network.peer(peer).tables().get(table), null, Integer.MAX_VALUE);
     }
