@@ -1,5 +1,6 @@
 package org.crosswalk.host.csv;
 
+import com.google.common.base.CharMatcher;
 import java.util.regex.Pattern;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a text a text. An apostrophe goes before one that a spreadsheet would run as a formula, and before one that an
  * import would read as something else: as NULL, as a placeholder, as a shortened number, or without the spaces round it.
+ * People put one before figures such as {@code '007}, so an import takes that off too.
  *
  * <p>A spreadsheet that splits at semicolons or tabs does not heed our quotes, and starts a cell after each of those and
  * after a line break. So an apostrophe also goes there, if a formula follows.
@@ -32,7 +34,18 @@ public final class Guard {
     /** How a spreadsheet saves a long number whose last digits it no longer shows, also in a column of texts. */
     private static final Pattern SHORTENED = Pattern.compile("\\d(?:[.,]\\d{1,15})?E\\+\\d{2,3}");
 
+    /** What a spreadsheet would take for a number, a date or a time, unless an apostrophe stands before it. */
+    private static final Pattern FIGURES = Pattern.compile("[(.,]?\\d[\\d\\h.,:/()%+\\-Ee]*+");
+
+    /** Also as a word processor corrects them. */
+    private static final CharMatcher APOSTROPHES = CharMatcher.anyOf("'\u2018\u2019");
+
     private Guard() {}
+
+    /** For a cell in which an apostrophe at the start is, or may be, no part of the value. */
+    public static String withoutApostrophe(String text) {
+        return APOSTROPHES.trimLeadingFrom(text);
+    }
 
     /** Whether a cell that is not guarded has lost its digits. */
     public static boolean isShortened(String cell) {
@@ -52,10 +65,11 @@ public final class Guard {
     /** NULL, a placeholder, or the text that the cell stands for. */
     public static Value read(String written, @Nullable String nullText) {
         String cell = INNER_GUARD.matcher(written).replaceAll("$1");
-        if (cell.startsWith("'") && needsApostrophe(cell)) {
-            return new Value.Text(cell.substring(1));
-        }
         String text = trim(cell);
+        String guarded = cell.startsWith("'") ? cell : text;
+        if (guarded.startsWith("'") && needsApostrophe(guarded)) {
+            return new Value.Text(guarded.substring(1));
+        }
         if (text.isEmpty() || text.equals(nullText)) {
             return Value.NULL;
         }
@@ -89,11 +103,12 @@ public final class Guard {
                 || FIRST_FORMULA.matcher(text).lookingAt()
                 || text.startsWith(PLACEHOLDER, start)
                 || isShortened(text.substring(start))
+                || (start > 0 && FIGURES.matcher(text.substring(start)).matches())
                 || isSpace(text.charAt(start))
                 || isSpace(text.charAt(text.length() - 1));
     }
 
-    private static boolean isSpace(char c) {
+    public static boolean isSpace(char c) {
         return Character.isWhitespace(c) || Character.isSpaceChar(c) || UNSEEN.indexOf(c) >= 0;
     }
 }

@@ -175,8 +175,8 @@ public final class CheckedSheet {
             doubtfulKeys.add(table.key());
         }
         table.uniques().stream()
-                .filter(unique ->
-                        unique.stream().anyMatch(column -> SpoiltDigits.mayBe(cells.getOrDefault(column, Value.NULL))))
+                .filter(unique -> unique.stream()
+                        .anyMatch(column -> KeyCheck.mayBeSpoilt(cells.getOrDefault(column, Value.NULL))))
                 .forEach(doubtfulKeys::add);
     }
 

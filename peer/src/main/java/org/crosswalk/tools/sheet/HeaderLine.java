@@ -2,6 +2,7 @@ package org.crosswalk.tools.sheet;
 
 import static org.crosswalk.host.csv.HeaderLookalikes.plain;
 
+import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,7 +27,7 @@ import org.crosswalk.model.value.Values;
  * it do so. If the key is left to be generated, it names all that a new row needs instead. Lines above it are taken for a title.
  *
  * @param columns for each heading, the position of its column in the table, {@link #IGNORED} or {@link #UNNAMED}
- * @param isQuoted it begins and ends with a quote, as in a file that has them round every cell or every text
+ * @param isQuoted its first and last headings have quotes, as in a file that has them round every cell or every text
  */
 record HeaderLine(int line, CSVFormat format, List<String> headings, List<Integer> columns, boolean isQuoted) {
     static final int IGNORED = -2;
@@ -79,15 +80,22 @@ record HeaderLine(int line, CSVFormat format, List<String> headings, List<Intege
         // A heading may be wrapped, and then the header starts some lines above.
         for (int first = Math.max(0, line - MAX_HEADER_LINES); first < line; first++) {
             String text = String.join("\n", lines.subList(first, line));
-            boolean isQuoted = text.strip().startsWith("\"") && text.strip().endsWith("\"");
             for (CSVFormat format : FORMATS) {
                 List<String> headings = cells(text, format);
-                HeaderLine candidate =
-                        new HeaderLine(line, format, headings, columns(headings, table, options), isQuoted);
+                HeaderLine candidate = new HeaderLine(
+                        line, format, headings, columns(headings, table, options), isQuoted(text, format));
                 best = candidate.beats(best) ? candidate : best;
             }
         }
         return best;
+    }
+
+    /** Empty columns at either end do not count. */
+    private static boolean isQuoted(String line, CSVFormat format) {
+        String bare = CharMatcher.anyOf(format.getDelimiterString())
+                .or(CharMatcher.forPredicate(Guard::isSpace))
+                .trimFrom(line);
+        return bare.startsWith("\"") && bare.endsWith("\"");
     }
 
     /** One name may be a title, and does not tell the separator. It is no header if one with more follows. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import org.crosswalk.host.client.Answer;
 import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.csv.Guard;
 import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.model.network.Table;
@@ -42,7 +44,16 @@ final class KeyCheck {
     }
 
     static boolean isDoubtful(Value partOfKey) {
-        return partOfKey instanceof Value.Placeholder || SpoiltDigits.mayBe(partOfKey);
+        return partOfKey instanceof Value.Placeholder || mayBeSpoilt(partOfKey);
+    }
+
+    static boolean mayBeSpoilt(Value value) {
+        return SpoiltDigits.mayBe(value) || !unguarded(value).equals(value);
+    }
+
+    /** An apostrophe before letters may be a spreadsheet's, or belong to a name such as 't Hooft. */
+    static Value unguarded(Value value) {
+        return value instanceof Value.Text(String text) ? new Value.Text(Guard.withoutApostrophe(text)) : value;
     }
 
     static void run(RemoteTables remote, CheckedSheet sheet) throws IOException {
@@ -70,7 +81,9 @@ final class KeyCheck {
         for (List<Value> key : lines.keySet()) {
             List<Set<Value>> readings = new ArrayList<>();
             for (int i = 0; i < key.size(); i++) {
-                readings.add(Sets.union(Set.of(key.get(i)), originals.get(i).get(key.get(i))));
+                readings.add(Sets.union(
+                        ImmutableSet.of(key.get(i), unguarded(key.get(i))),
+                        originals.get(i).get(key.get(i))));
             }
             Sets.cartesianProduct(readings).stream()
                     .filter(original -> !lines.containsKey(original) && !leftOut.contains(original))
@@ -82,8 +95,15 @@ final class KeyCheck {
             if (!shown.contains(key)) {
                 throw new SheetException(
                         requireNonNull(lines.get(key)),
-                        "the key %s is what a spreadsheet makes of that of %s; open the column as text. If another row is meant, add it with SQL"
-                                .formatted(SqlText.row(key), table.describe(columns, original)));
+                        "the key %s is what a spreadsheet makes of that of %s; %s. If another row is meant, add it with SQL"
+                                .formatted(
+                                        SqlText.row(key),
+                                        table.describe(columns, original),
+                                        key.stream()
+                                                        .allMatch(part ->
+                                                                unguarded(part).equals(part))
+                                                ? "open the column as text"
+                                                : "take the apostrophe out"));
             }
         });
     }

@@ -64,7 +64,7 @@ final class RowReader {
         fewestCells =
                 isLeftOut ? fewestCells : Math.min(fewestCells, row.cells().size());
         for (int i = 0; i < Math.min(row.cells().size(), header.columns().size()); i++) {
-            String text = Guard.trim(row.cells().get(i));
+            String text = Guard.withoutApostrophe(Guard.trim(row.cells().get(i)));
             int column = header.columns().get(i);
             if (column >= 0) {
                 Type.Kind kind = table.columns().get(column).type().kind();
@@ -218,17 +218,17 @@ final class RowReader {
                 && exact.round(SHOWN_DIGITS).compareTo(kept) != 0;
     }
 
-    private Value parse(String text, Type type) {
+    private Value parse(String cell, Type type) {
+        String text = Guard.withoutApostrophe(cell);
         return switch (type.kind()) {
-            case TEXT -> new Value.Text(text);
+            case TEXT -> new Value.Text(cell);
             case BOOLEAN -> new Cast(new Expression.Literal(new Value.Text(text)), type).evaluate(new Value[0]);
             case DATE, TIMESTAMP -> date(text);
             case INTEGER, DECIMAL, REAL -> {
                 if (type.kind() != Type.Kind.REAL && isShortened(text)) {
                     throw new ValueException(quoted(text) + " has lost digits; save the column with all of them shown");
                 }
-                // An apostrophe is how a spreadsheet keeps an id a text.
-                Value number = numbers.read(text.startsWith("'") ? text.substring(1) : text);
+                Value number = numbers.read(text);
                 if (number == null) {
                     throw new ValueException(quoted(text) + " is not a number"
                             + (text.matches("\\D{1,12}")

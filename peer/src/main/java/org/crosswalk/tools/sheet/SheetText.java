@@ -1,8 +1,6 @@
 package org.crosswalk.tools.sheet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_16BE;
-import static java.nio.charset.StandardCharsets.UTF_16LE;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -61,7 +59,8 @@ final class SheetText extends ProxyReader {
             throw new SheetException(
                     line,
                     "this is not " + options.encoding() + " text; save the file as CSV in UTF-8,"
-                            + " or name its encoding, as in --encoding windows-1252");
+                            + " or name its encoding, as in --encoding "
+                            + (text.contains("\0") ? "UTF-16LE" : "windows-1252"));
         }
     }
 
@@ -82,20 +81,12 @@ final class SheetText extends ProxyReader {
                         ByteOrderMark.UTF_32LE,
                         ByteOrderMark.UTF_32BE)
                 .get();
-        Charset encoding = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : unmarked(start, given);
+        Charset encoding = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : given;
         return new InputStreamReader(
                 bytes,
                 encoding.newDecoder()
                         .onMalformedInput(CodingErrorAction.REPLACE)
                         .onUnmappableCharacter(CodingErrorAction.REPLACE)
                         .replaceWith(String.valueOf(UNDECODABLE)));
-    }
-
-    /** Only in UTF-16 is every other byte of a text zero. */
-    private static Charset unmarked(String start, Charset given) {
-        if (start.matches("([^\0]\0)+")) {
-            return UTF_16LE;
-        }
-        return start.matches("(\0[^\0])+") ? UTF_16BE : given;
     }
 }

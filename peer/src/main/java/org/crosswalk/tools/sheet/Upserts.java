@@ -22,6 +22,7 @@ import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+import org.crosswalk.model.value.Values;
 import org.crosswalk.tools.shell.Writes;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +166,7 @@ final class Upserts {
     }
 
     private void add(Map<Integer, Value> cells, Map<Integer, Value> shown) {
-        cells.forEach((column, value) -> requireNoLostDigits(column, value, shown));
+        cells.forEach((column, value) -> requireUnspoilt(column, value, shown));
         List<Integer> acted = table.foreignKeys().stream()
                 .filter(key ->
                         key.columns().stream().anyMatch(column -> acts(key, column, shown.get(column), Set.of())))
@@ -208,7 +209,15 @@ final class Upserts {
         }
     }
 
-    private void requireNoLostDigits(int column, Value given, Map<Integer, Value> shown) {
+    private void requireUnspoilt(int column, Value given, Map<Integer, Value> shown) {
+        if (!given.equals(shown.get(column)) && KeyCheck.unguarded(given).equals(shown.get(column))) {
+            throw new SheetException(
+                    "%s: %s has only gained an apostrophe in %s; take that out. If it is meant, change it with SQL"
+                            .formatted(
+                                    table.columns().get(column).name(),
+                                    Values.text(given),
+                                    table.describe(sheet.table.key(), sheet.key(shown))));
+        }
         if (given instanceof Value.Text(String text)
                 && shown.get(column) instanceof Value.Text(String old)
                 && SpoiltDigits.of(old).contains(text)) {

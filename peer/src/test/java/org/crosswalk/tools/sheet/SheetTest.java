@@ -82,6 +82,10 @@ class SheetTest {
                 CLEAN.replace("8.5", "8.500E+00"),
                 CLEAN.replace(',', ';').replace("8.5", "8,500E+00"),
                 CLEAN.replace("1001", "'1001"),
+                CLEAN.replace("2025-06-30", "'30/06/2025")
+                        .replace("2025-02-01", "'01/02/2025")
+                        .replace("8.5", "'8.5"),
+                CLEAN.replace("2025-06-30", "'30 June 2025"),
                 CLEAN.replace("1001", "=\"1001\""));
     }
 
@@ -179,7 +183,11 @@ class SheetTest {
     @Test
     void anEncodingIsNeverGuessed() throws IOException {
         assertThat(lines(("\uFEFF" + CLEAN).getBytes(UTF_16LE), PLAIN)).isEqualTo(ROWS);
-        assertThat(lines(CLEAN.getBytes(UTF_16LE), PLAIN)).isEqualTo(ROWS);
+        assertThatThrownBy(() -> lines(CLEAN.getBytes(UTF_16LE), PLAIN)).hasMessageContaining("--encoding UTF-16LE");
+        assertThat(lines(
+                        CLEAN.getBytes(UTF_16LE),
+                        new SheetOptions(UTF_16LE, Map.of(), null, null, null, null, SheetOptions.Mode.INSERT)))
+                .isEqualTo(ROWS);
         assertThat(lines(("\uFEFF" + CLEAN).getBytes(StandardCharsets.UTF_32LE), PLAIN))
                 .isEqualTo(ROWS);
         assertThatThrownBy(() -> lines(CLEAN.getBytes(ISO_8859_1), PLAIN))
