@@ -168,8 +168,8 @@ public final class AliasEngine extends ForwardingEngine {
     }
 
     private Ready.Answer shown(Ready.Answer answer) {
-        return answer.outcome() instanceof Outcome.Refused(String code, String message, var edits)
-                ? new Ready.Answer(answer.request(), new Outcome.Refused(code, aliases.shown(message), edits))
+        return answer.outcome() instanceof Outcome.Refused refused
+                ? new Ready.Answer(answer.request(), refused.respelled(aliases::shown))
                 : answer;
     }
 

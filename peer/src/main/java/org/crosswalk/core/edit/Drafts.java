@@ -29,6 +29,8 @@ import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.request.Expectations;
 import org.crosswalk.model.api.Edit;
+import org.crosswalk.model.api.Phrase;
+import org.crosswalk.model.api.Phrase.Quote;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -266,10 +268,13 @@ final class Drafts {
             if (draft.isActedOn && !draft.isNamed && draft.base != null) {
                 Table table = draft.rel.table;
                 List<Value> key = draft.base.at(draft.rel.key);
-                Editor.require(
+                Editor.requireOrTell(
                         expected.contains(List.of(table.name(), key)),
                         Expectations.STALE,
-                        () -> table.describe(table.key(), key) + " would be changed too, but was not expected");
+                        () -> Phrase.of(
+                                "%s would be changed too, but was not expected",
+                                Quote.ofKey(table, key)
+                                        .in(requireNonNull(draft.base).values())));
             }
         }
     }

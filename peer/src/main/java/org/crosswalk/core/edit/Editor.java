@@ -26,6 +26,7 @@ import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.request.VisibleRows;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Phrase;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.rights.Rights;
@@ -40,6 +41,10 @@ public final class Editor implements VisibleRows {
 
         Refusal(String code, String message) {
             this(new Outcome.Refused(code, message));
+        }
+
+        Refusal(String code, Phrase phrase) {
+            this(new Outcome.Refused(code, phrase));
         }
 
         private Refusal(Outcome.Refused outcome) {
@@ -78,6 +83,13 @@ public final class Editor implements VisibleRows {
     static void require(boolean holds, String code, Supplier<String> message) {
         if (!holds) {
             throw new Refusal(code, message.get());
+        }
+    }
+
+    /** The same with a message that a person hears too, as far as she may read it. */
+    static void requireOrTell(boolean holds, String code, Supplier<Phrase> phrase) {
+        if (!holds) {
+            throw new Refusal(code, phrase.get());
         }
     }
 
@@ -125,10 +137,10 @@ public final class Editor implements VisibleRows {
 
     public void run(Edit typed) {
 
-        require(
+        requireOrTell(
                 undo == null && (typed instanceof Edit.OfRow || !hasRun),
                 "cannot_undo",
-                () -> "an undo must be the only edit of its transaction");
+                () -> Phrase.of("an undo must be the only edit of its transaction"));
         hasRun = true;
         if (typed instanceof Edit.OfRow ofRow) {
             sheet.run(ofRow);

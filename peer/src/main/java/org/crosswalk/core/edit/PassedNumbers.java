@@ -6,6 +6,7 @@ import java.util.Map;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.model.api.Phrase;
 
 /**
  * Refuses to pass a number to or from another peer's row within one transaction, where three or more peers have the table. The two rows would get their
@@ -26,11 +27,13 @@ record PassedNumbers(Plan plan) {
                     && formerOwners.get(number) instanceof Image giver
                     && (taker.base == null || isRenumbered(taker, taker.base))
                     && (giver.own() == null || (taker.base != null && taker.base.own() == null))) {
-                Editor.require(
+                Editor.requireOrTell(
                         isInAPair.computeIfAbsent(taker.rel, rel -> new PeerCircles(plan, rel).areAPair()),
                         "kept_elsewhere",
-                        () -> number + " would pass from one row to another, and another peer could take the two for"
-                                + " one; give each new value, once the last has arrived, in a transaction of its own");
+                        () -> Phrase.of(
+                                "%s would pass from one row to another, and another peer could take the two for"
+                                        + " one; give each new value, once the last has arrived, in a transaction of its own",
+                                number.in(taker.values)));
             }
         }
     }

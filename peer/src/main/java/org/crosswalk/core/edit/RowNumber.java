@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.model.api.Phrase.Quote;
 import org.crosswalk.model.value.Value;
 
 /** What other peers know a row by, such as a student's number or a course's code. */
@@ -27,8 +28,7 @@ record RowNumber(Rel rel, List<Value> values) {
         return new RowNumber(row.rel, EditRunner.pick(row.values, columns(row.rel)));
     }
 
-    @Override
-    public String toString() {
-        return rel.table.describe(Ints.asList(columns(rel)), values);
+    Quote in(Value[] row) {
+        return Quote.of(rel.table, Ints.asList(columns(rel)), values).in(row);
     }
 }

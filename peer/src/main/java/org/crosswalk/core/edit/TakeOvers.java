@@ -22,6 +22,9 @@ import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Space;
+import org.crosswalk.model.api.Phrase;
+import org.crosswalk.model.api.Phrase.Open;
+import org.crosswalk.model.api.Phrase.Quote;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
@@ -95,15 +98,8 @@ final class TakeOvers {
                                     .filter(this::isHiddenByAMove))
                     .flatMap(holder -> holder.statements().stream())
                     .map(Statement::claim)
-                    .forEach(support -> Editor.require(
-                            !staysWithinReach(support),
-                            "duplicate_key",
-                            () ->
-                                    "%s is still another row at %s, which does not accept the deletes of %s; give the new keys there"
-                                            .formatted(
-                                                    rel.table.describe(rel.table.key(), draft.key()),
-                                                    plan.peerName(support.root().origin()),
-                                                    plan.peerName(plan.self))));
+                    .forEach(support -> Editor.requireOrTell(
+                            !staysWithinReach(support), "duplicate_key", () -> stillAnotherRow(draft, support)));
         }
     }
 
@@ -127,15 +123,8 @@ final class TakeOvers {
 
     private void requireGone(Draft taker, Life holder) {
         for (Statement support : holder.statements()) {
-            Editor.require(
-                    !staysWithinReach(support.claim()),
-                    "duplicate_key",
-                    () ->
-                            "%s is still another row at %s, which does not accept the deletes of %s; give the new keys there"
-                                    .formatted(
-                                            taker.rel.table.describe(taker.rel.table.key(), taker.key()),
-                                            plan.peerName(support.claim().root().origin()),
-                                            plan.peerName(plan.self)));
+            Editor.requireOrTell(
+                    !staysWithinReach(support.claim()), "duplicate_key", () -> stillAnotherRow(taker, support.claim()));
         }
     }
 
@@ -220,5 +209,13 @@ final class TakeOvers {
                                 && row.life().births().has(insert.body.birth()))
                         || !shown.heirs(insert.rel, insert.row, insert.body.birth())
                                 .isEmpty());
+    }
+
+    private Phrase stillAnotherRow(Draft taker, Claim support) {
+        return Phrase.of(
+                "%s is still another row at %s, which does not accept the deletes of %s; give the new keys there",
+                Quote.ofKey(taker.rel.table, taker.key()).in(taker.values),
+                new Open(plan.peerName(support.root().origin())),
+                new Open(plan.peerName(plan.self)));
     }
 }

@@ -11,6 +11,7 @@ import org.crosswalk.core.request.IdMaker;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Branch;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Phrase;
 import org.crosswalk.model.value.Tau;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +80,9 @@ final class LargeCommit {
         } catch (Commits.TooLarge _) {
             answer = new Outcome.Refused(
                     Outcome.Refused.TOO_LARGE,
-                    "with its cascades and this peer's own mappings, a transaction may read up to 400,000 rows with ten million"
-                            + " cells, and read or write 200 MB of text; nothing changed, so change them in several, or first delete some of the rows that repeat a text");
+                    Phrase.of(
+                            "with its cascades and this peer's own mappings, a transaction may read up to 400,000 rows with ten million"
+                                    + " cells, and read or write 200 MB of text; nothing changed, so change them in several, or first delete some of the rows that repeat a text"));
         }
     }
 

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Phrase;
+import org.crosswalk.model.api.Phrase.Open;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
@@ -27,7 +29,9 @@ public final class Expectations {
                 List<Value> row = rows.get(table, key);
                 String change = change(table, cells, row == null && cells == null ? heirs.get(table, key) : row);
                 if (change != null) {
-                    return new Outcome.Refused(STALE, table.describe(table.key(), key) + " " + change);
+                    // It quotes only the request, and the row as its author sees it.
+                    return new Outcome.Refused(
+                            STALE, Phrase.of("%s %s", new Open(table.describe(table.key(), key)), new Open(change)));
                 }
             }
         }

@@ -7,6 +7,8 @@ import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Phrase;
+import org.crosswalk.model.api.Phrase.Open;
 import org.crosswalk.model.network.Peer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,8 @@ public record Memo(String id, @Nullable HashCode fingerprint, List<Outcome.Gener
         }
         return new Outcome.Refused(
                 "id_reused",
-                "this id belongs to " + transaction
-                        + ", which had other edits. These were not committed; send them with a new id");
+                Phrase.of(
+                        "this id belongs to %s, which had other edits. These were not committed; send them with a new id",
+                        new Open(transaction)));
     }
 }

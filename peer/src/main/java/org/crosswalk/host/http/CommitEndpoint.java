@@ -114,10 +114,10 @@ final class CommitEndpoint implements ApiRoute.Endpoint {
     }
 
     private CompletableFuture<Reply> commit(CommitBody transaction, Request request) {
-        boolean isPersons = request.rights() != null;
-        return counted(transaction).thenApply(outcome -> switch (isPersons
+
+        return counted(transaction).thenApply(outcome -> switch (request.rights() instanceof Rights rights
                         && !new OwnWords(peer, transaction.edits()).cover(outcome)
-                ? Redaction.outcome(outcome)
+                ? Redaction.outcome(outcome, rights)
                 : outcome) {
             case Outcome.Refused refused
             when refused.code().equals(ForbiddenException.CODE) ->

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.crosswalk.core.boundary.Engine;
@@ -12,6 +13,7 @@ import org.crosswalk.model.api.Explanation.State;
 import org.crosswalk.model.api.Hold;
 import org.crosswalk.model.api.Loss;
 import org.crosswalk.model.api.Outcome;
+import org.crosswalk.model.api.Phrase;
 import org.crosswalk.model.api.Premises;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.rights.ForbiddenException;
@@ -22,23 +24,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes out of the engine's reports what a person may not read. The engine's own words may quote any row, so most are replaced. */
 final class Redaction {
-    /** These refusals quote only the request, and rows as its author sees them. */
-    private static final Set<String> HARMLESS = Set.of(
-            ForbiddenException.CODE,
-            Outcome.Refused.TOO_LARGE,
-            "stale",
-            "missing_row",
-            "duplicate_key",
-            "kept_elsewhere",
-            "id_reused",
-            "cannot_undo");
-
     private Redaction() {}
 
-    static Outcome outcome(Outcome outcome) {
-        return outcome instanceof Outcome.Refused refused && !HARMLESS.contains(refused.code())
-                ? new Outcome.Refused(refused.code(), cause(refused.code()))
-                : outcome;
+    /** A {@link ForbiddenException} never depends on a row. Of any other refusal she hears only the parts that she may read. */
+    static Outcome outcome(Outcome outcome, Rights rights) {
+        if (!(outcome instanceof Outcome.Refused refused) || refused.code().equals(ForbiddenException.CODE)) {
+            return outcome;
+        }
+        Rights stored = rights.stored();
+        return new Outcome.Refused(
+                refused.code(),
+                refused.phrase() instanceof Phrase phrase
+                        ? phrase.text((quote, column) -> reads(stored.of(quote.table()), quote.known(), column))
+                        : cause(refused.code()));
+    }
+
+    private static boolean reads(TableRights rights, Map<Integer, Value> known, int column) {
+        Value[] row = new Value[rights.table().columns().size()];
+        Arrays.setAll(row, c -> known.getOrDefault(c, Value.NULL));
+        return rights.readsBy(known.keySet(), row, column);
     }
 
     static Hold hold(Hold of, boolean namesRow) {
@@ -116,6 +120,12 @@ final class Redaction {
             case "not_null" -> "a value that must not be NULL is missing";
             case "check" -> "a row would break a CHECK of its table";
             case "type" -> "a value does not fit its column";
+            case "duplicate_key" -> "another row has that key, here or at another campus";
+            case "missing_row" -> "a row that it names does not exist";
+            case "stale" -> "a row has changed since it was read";
+            case "kept_elsewhere" ->
+                "another campus would keep the row under its old number; change it where it was entered, one number at a time";
+            case "cannot_undo" -> "it cannot be undone; enter the former values again";
             case "row_held" -> "it cannot do without a transaction that is held";
             case "waiting_for_peer" -> "a part of it may lie behind a peer that cannot be reached";
             case ForbiddenException.CODE -> "it goes past the rights of its laptop";

@@ -1,7 +1,9 @@
 package org.crosswalk.model.api;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a local transaction. */
 public sealed interface Outcome {
@@ -14,8 +16,18 @@ public sealed interface Outcome {
     /** An id that the peer has made for a column, in the edit at this place of the request. */
     record Generated(int edit, int column, Value value) {}
 
-    /** Nothing changed. The code is the one that the API gives with its 409, and the edits are the places of those at fault, if it names any. */
-    record Refused(String code, String message, List<Integer> edits) implements Outcome {
+    /**
+     * Nothing changed.
+     *
+     * @param code the one that the API gives with its 409
+     * @param edits the places of those at fault, if it names any
+     * @param phrase the message in parts. Without it, a person with limited rights is told only what the code means
+     */
+    record Refused(
+            String code,
+            String message,
+            List<Integer> edits,
+            @Nullable Phrase phrase) implements Outcome {
         public static final String TOO_LARGE = "too_large";
         public static final String ROWS_GONE = "rows_gone";
         public static final String ROWS_MOVED = "rows_moved";
@@ -25,6 +37,19 @@ public sealed interface Outcome {
 
         public Refused(String code, String message) {
             this(code, message, List.of());
+        }
+
+        public Refused(String code, String message, List<Integer> edits) {
+            this(code, message, edits, null);
+        }
+
+        public Refused(String code, Phrase phrase) {
+            this(code, phrase.toString(), List.of(), phrase);
+        }
+
+        public Refused respelled(UnaryOperator<String> spelling) {
+            return new Refused(
+                    code, spelling.apply(message), edits, phrase == null ? null : phrase.respelled(spelling));
         }
     }
 
