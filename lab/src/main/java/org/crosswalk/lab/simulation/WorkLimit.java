@@ -1,7 +1,9 @@
 package org.crosswalk.lab.simulation;
 
+import com.google.common.base.Throwables;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -63,6 +65,19 @@ public record WorkLimit(long iterations) {
             throw new Undecided("are too large for the sequential run");
         } finally {
             account.left = left;
+        }
+    }
+
+    /** Whether the work ends within this limit. Any other failure is thrown, as the cause of an {@link IllegalStateException}. */
+    public boolean allows(Runnable work) {
+        try {
+            run(Executors.callable(work));
+            return true;
+        } catch (IllegalStateException e) {
+            if (Throwables.getRootCause(e) instanceof Exceeded) {
+                return false;
+            }
+            throw e;
         }
     }
 
