@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.lab.sim.Networks.insert;
 import static org.crosswalk.lab.sim.Networks.table;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.crosswalk.core.admission.SpillMap;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.lab.simulation.LimitedWork;
+import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Network;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +31,8 @@ class FlatCostsOfWaitingTest {
         mapping c: home.exam(id: i, student: s) -> registry.exam(id: i, student: s).
         mapping d: other.enrolment(student: s) -> registry.enrolment(student: s).
         """, "other", "home", "relay", "registry");
+
+    private final Multiset<String> turns = HashMultiset.create();
 
     @Test
     void aWaitingTransactionCostsTheSameHoweverManyWaitWithIt() {
@@ -54,6 +60,25 @@ class FlatCostsOfWaitingTest {
         assertThat(few.get(cluster.host("registry"))).isGreaterThan(SpillMap.USUAL_SIZE);
     }
 
+    /** Each decision passes all that wait, so their number must not grow in step with those. */
+    @Test
+    void aStartJudgesAllThatWaitInAFewDecisions() {
+        long many = turnsOfAStartBeside(30 * FEW);
+        long few = turnsOfAStartBeside(5 * FEW);
+        assertThat(many).isLessThan(5 * few / 2);
+    }
+
+    private long turnsOfAStartBeside(int waiting) {
+        Cluster cluster = leaveWaiting(waiting);
+        Host registry = cluster.host("registry");
+        registry.kill();
+        turns.clear();
+        registry.start();
+        cluster.runFor(5_000);
+        assertThat(registry.engine().status().held()).isEqualTo(waiting);
+        return turns.count("registry");
+    }
+
     private void enterExams(int count) {
         release(leaveWaiting(count), count);
     }
@@ -77,7 +102,12 @@ class FlatCostsOfWaitingTest {
     }
 
     private Cluster leaveWaiting(int count) {
-        Cluster cluster = new Cluster(network, 1, Timing.USUAL, new Observer() {});
+        Cluster cluster = new Cluster(network, 1, Timing.USUAL, new Observer() {
+            @Override
+            public void turned(String peer, Engine engine, List<Step> steps) {
+                turns.add(peer);
+            }
+        });
         cluster.startAll();
         cluster.runUntilQuiet();
         cluster.host("relay").setOffline(true);
