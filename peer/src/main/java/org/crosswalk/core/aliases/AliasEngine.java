@@ -96,7 +96,15 @@ public final class AliasEngine extends ForwardingEngine {
 
     @Override
     public Status status() {
-        Status of = core.status();
+        return shown(core.status());
+    }
+
+    @Override
+    public Status briefStatus() {
+        return shown(core.briefStatus());
+    }
+
+    private Status shown(Status of) {
         return new Status(
                 of.peer(),
                 of.state(),

@@ -133,6 +133,11 @@ public final class AlteredEngine extends ForwardingEngine {
     }
 
     @Override
+    public Status briefStatus() {
+        return core.briefStatus();
+    }
+
+    @Override
     public List<Hold> held(@Nullable String afterCursor, int limit) {
         return core.held(afterCursor, limit).stream().map(this::shown).toList();
     }

@@ -65,10 +65,13 @@ record StateEndpoints(Peer peer, Keeper keeper, Searches searches) {
                 });
     }
 
-    /** They are null during a long turn. */
+    /** They are null during a long turn. Otherwise the instance's last status is then a whole one, with today's orphans. */
     CompletableFuture<Reply> withAges(Function<@Nullable Ages, Reply> answer) {
         return keeper.instance()
-                .read(Ages::of)
+                .read(engine -> {
+                    var _ = engine.status();
+                    return Ages.of(engine);
+                })
                 .orTimeout(LONG_TURN_SECONDS, SECONDS)
                 .handle((ages, _) -> answer.apply(ages));
     }
