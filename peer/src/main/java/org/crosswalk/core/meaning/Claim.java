@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
@@ -282,6 +283,30 @@ public record Claim(
             left[c] = cells[c] == null || goes.test(c, cells[c]) ? null : cells[c];
         }
         return withCells(left);
+    }
+
+    /** The same for each value in a cell. */
+    Claim withoutValues(BiPredicate<Integer, Cell> goes) {
+        Cell[] left = new Cell[cells.length];
+        Arrays.setAll(left, column -> {
+            List<Cell> staying = Stream.iterate(cells[column], Objects::nonNull, Cell::next)
+                    .filter(cell -> !goes.test(column, cell))
+                    .toList();
+            return staying.isEmpty() ? null : Cell.chain(staying);
+        });
+        return withCells(left);
+    }
+
+    /** With its corrections for these {@link Cell#entries}. */
+    public Claim meantFor(Stamps entries) {
+        return mapped(cell -> cell.verb() == Cell.Verb.CORRECTION ? cell.meantFor(entries) : cell);
+    }
+
+    /** With its support standing for these further entries. */
+    Claim standingFor(Stamps entries) {
+        return entries.equals(support().entries())
+                ? this
+                : new Claim(birth, support().meantFor(entries), homes, latest, depth, flags, member, cells);
     }
 
     public Claim withCells(Cell[] others) {

@@ -112,7 +112,7 @@ final class LeftCorrections {
                 .mapToObj(column -> child.winner(column).parent())
                 .reduce(Stamps.NONE, Stamps::with);
         return holder(now, parent, meant) != null && meant.any(birth -> livesOn(now, rel, birth))
-                ? parent.muting((column, _) -> isValue(rel, column))
+                ? parent.muting((column, _) -> rel.isValue(column))
                 : parent;
     }
 
@@ -123,10 +123,6 @@ final class LeftCorrections {
                         .mapToObj(column -> row.winner(column).age())
                         .reduce(Tau.NONE, Tau::max)
                 : Tau.max(row.life().since, row.life().lastCame());
-    }
-
-    private static boolean isValue(Rel rel, int column) {
-        return rel.keyPlace[column] < 0 && !rel.isName(column);
     }
 
     private static boolean hasHeardBefore(Image row, Tau time) {
@@ -140,7 +136,7 @@ final class LeftCorrections {
         return Stream.concat(
                         row.parts().stream().flatMap(part -> part.life().patches.stream()),
                         row.witnesses().stream().map(Image.Witness::claim))
-                .filter(_ -> isValue(row.rel(), column))
+                .filter(_ -> row.rel().isValue(column))
                 .flatMap(claim -> Stream.iterate(claim.cell(column), Objects::nonNull, Cell::next))
                 .filter(cell -> cell.age().isBefore(before) && !cell.isTombstone())
                 .filter(cell -> cell.isCorrection()

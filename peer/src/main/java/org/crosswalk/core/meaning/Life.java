@@ -137,6 +137,64 @@ public final class Life {
         return statements.stream().map(support -> Stamps.of(birthOf(support))).reduce(Stamps.NONE, Stamps::with);
     }
 
+    /** The same, with those that its supports only stand for. */
+    Stamps allEntries() {
+        return statements.stream()
+                .map(support -> support.claim().support().entries())
+                .reduce(entries(), Stamps::with);
+    }
+
+    /** Whether it has entries that have not come by themselves. See {@link Claimant#MOST_ENTRIES}. */
+    boolean standsForOthers() {
+        for (int i = 0; i < statements.size(); i++) {
+            if (statements.get(i).claim().support().entries().size() > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    Life withEdits(List<Mark> otherMarks, List<Claim> otherPatches) {
+        Life same = new Life();
+        same.birth = birth;
+        same.births = births;
+        same.since = since;
+        same.left = left;
+        same.arrivals = arrivals;
+        same.departures = departures;
+        same.statements = statements;
+        same.patches = otherPatches;
+        same.marks = otherMarks;
+        same.clearings = clearings;
+        same.isDeleted = isDeleted;
+        same.deletedAt = deletedAt;
+        same.isHidden = isHidden;
+        same.isDead = isDead;
+        same.isRekeyed = isRekeyed;
+        same.isBackFromACorrectedKey = isBackFromACorrectedKey;
+        same.mayHaveRejoined = mayHaveRejoined;
+        same.homes = homes;
+        same.route = route;
+        return same;
+    }
+
+    /** A ghost of one entry that has left it, with only the edits of values. */
+    Life editsFor(Tau entry, Rel rel) {
+        Life ghost = new Life();
+        ghost.birth = entry;
+        ghost.births = Stamps.of(entry);
+        ghost.since = since;
+        ghost.left = since;
+        ghost.statements = statements;
+        ghost.marks = State.minus(marks, mark -> !rel.isValue(mark.column()));
+        ghost.patches = patches.stream()
+                .filter(patch -> !patch.is(Claim.FOLLOWS))
+                .map(patch -> patch.less((column, _) -> !rel.isValue(column)))
+                .toList();
+        ghost.clearings = clearings;
+        return ghost;
+    }
+
     /** What it would have been with only some of its births, and as the first of these entries. */
     Life only(Stamps some, Stamps entries) {
         if (some.equals(births) && entries.has(birth)) {

@@ -209,8 +209,9 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                                 .map(Statement::claim)
                                 .anyMatch(patch -> !patch.exists()
                                         && !patch.is(Claim.LATE | Claim.FOLLOWS)
-                                        && patch.birth().equals(entry)
                                         && patch.cell(column) instanceof Cell name
+                                        && (patch.birth().equals(entry)
+                                                || name.entries().has(entry))
                                         && isNewName(name)
                                         && !hasComeBackSince(entry, name.age()))
                         || marks.stream()
@@ -222,8 +223,11 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
         return name.kind() == Cell.Kind.ENTERED && !name.isInsert();
     }
 
-    /** An own edit names the first entry that its author saw, and says how late the last one was, if it says anything. */
+    /** An own edit of format 17 or earlier names only the first entry that its author saw, and says how late the last one was, if it says anything. */
     private boolean isFor(Mark mark, Tau entry) {
+        if (mark.cell().entries().size() > 0) {
+            return mark.cell().entries().has(entry) && !hasComeBackSince(entry, mark.stamp());
+        }
         Tau first = came(mark.birth()).equals(Tau.NEVER) ? mark.birth().txn() : came(mark.birth());
         Tau saw = mark.cell().saw();
         return !hasComeBackSince(entry, mark.stamp())

@@ -19,6 +19,10 @@ public final class Stamps {
         return new Stamps(new Tau[] {stamp});
     }
 
+    static Stamps of(Stream<Tau> stamps) {
+        return new Stamps(stamps.distinct().sorted().toArray(Tau[]::new));
+    }
+
     public int size() {
         return sorted.length;
     }
