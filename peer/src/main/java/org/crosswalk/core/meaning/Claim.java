@@ -49,7 +49,7 @@ public record Claim(
     public static final int OF_PATCH = 16;
     /** In an own delete: the row has only moved, so nothing is to be deleted elsewhere. */
     public static final int STAYS_HERE = 32;
-    /** In a support: its anchor only refers to the row, and so means whoever has that key now. */
+    /** In a support: its anchor only refers to the row, or is a copy of such a mention, and so means whoever has that key now. */
     static final int MENTION = 32;
     /** It is a {@link Deduction}. */
     static final int DEDUCED = 64;
