@@ -33,7 +33,8 @@ class NewNumbersOnRingsTest {
             Campus giver = campuses.get(turn == homesTurn ? 0 : random.nextInt(1, campuses.size()));
             String old = "S" + turn;
             String next = "S" + (turn + 1);
-            List<String> expected = ring.shown().stream().map(line -> line.replace(old, next)).toList();
+            List<String> expected =
+                    ring.shown().stream().map(line -> line.replace(old, next)).toList();
 
             ring.renumber(giver, next);
 

@@ -12,12 +12,12 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.costs.Bench;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Step;
 import org.crosswalk.model.network.Network;
-import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.model.value.Values;
@@ -79,7 +79,10 @@ final class RingOfFamilies {
                 : course;
         Value her = rows(campus, words.student()).getFirst().key().getFirst();
         Object grade = campus.family().scale().show(75);
-        insert(campus, words.exam(), Map.of("student", her, "course", course, "section", section, words.grade(), grade));
+        insert(
+                campus,
+                words.exam(),
+                Map.of("student", her, "course", course, "section", section, words.grade(), grade));
     }
 
     void regrade(Campus campus) {
