@@ -11,6 +11,9 @@
 
 A speaker is frozen only if a wave that rewrites the past would change a key or a value. A new cycle changes only provenance, and must get through, or a kept copy would support its own original.
 
+A wave rewrites the past if its speakers run from before the editions that are new to its peer. At first a list of kinds said so: a drop, a key's default, and the peer's own trust. It lacked a target's wider type, its new `UNIQUE` rule and the end of its distrust, and testers lost kept rows by each.
+An upgrade is not such a wave, since it is to mend wrong rows, and lists them.
+
 It is not frozen while the difference may hold an edit that was still to be sent: one whose job is unfinished, or anything that a repair adds. Half of that transaction would stay behind.
 
 **Costs.** The source's log grows by the history of the threatened rows. An edit from before the edition that arrives after the freeze no longer reaches that row. The sequential judge takes the records from the logs as input, as it does kept corrections. Fresh engines freeze for themselves, and are not compared where that gives other rows, which the report counts.

@@ -28,6 +28,8 @@ None was measured for speed. An edition costs each source that it concerns one m
 A log of format 14 has no such entries, and must not be read as "never taken". An entry at the upgrade would not help a disk that is lost before it, or a network that is restored from old backups.
 So the edition says it: since format 15 its stamp has the last microsecond of a millisecond, which no earlier one can have. For earlier editions the neighbours are still asked, and a restored peer's greeting no longer counts.
 
+The notes that came with a backup are the lost disk's, confirmed or not, and [are not forgotten](bugs/a-restore-forgot-a-removed-mapping.md).
+
 A restored peer may be edited offline under an edition that its lost disk never had. The mapping then ends just before the first such edit, so that those are not sent by it.
 
 `BackupBeforeAnEditionTest` plays each story with a backup, a backup on a new bundle and a snapshot.

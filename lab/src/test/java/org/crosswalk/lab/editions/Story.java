@@ -84,6 +84,12 @@ final class Story implements Observer {
     }
 
     /** For the next edition. */
+    Story schema(String peer, String old, String now) {
+        files.computeIfPresent("peers/" + peer + "/schema.sql", (_, schema) -> schema.replace(old, now));
+        return this;
+    }
+
+    /** For the next edition. */
     Story retire(String peer) {
         host(peer).kill();
         retired.add(peer);

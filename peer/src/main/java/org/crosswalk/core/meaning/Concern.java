@@ -6,9 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.program.Atlas;
@@ -82,21 +80,9 @@ public final class Concern {
         return withdrawn;
     }
 
-    /** Whether one of this peer's mappings is dropped, or narrowed, or gives its rows other keys by a new default. */
-    public boolean drops() {
-        return dropped().findAny().isPresent() || !keyDefaults(after).containsAll(keyDefaults(before));
-    }
-
-    private static Set<Object> keyDefaults(Plan plan) {
-        return plan.wiring.all.stream()
-                .flatMap(wired -> wired.rule().targets.stream())
-                .map(head -> List.of(
-                        head.table,
-                        head.atom.table().key().stream()
-                                .map(column ->
-                                        head.atom.table().columns().get(column).defaultValue())
-                                .toList()))
-                .collect(Collectors.toSet());
+    /** Whether speakers may now say otherwise what they said under the earlier editions, for whatever reason. */
+    public boolean rewritesThePast() {
+        return from.isAtMost(before.network.since());
     }
 
     /** The first of the editions that has this peer send by a new text, or never. */

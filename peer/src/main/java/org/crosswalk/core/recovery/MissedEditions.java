@@ -88,21 +88,21 @@ public final class MissedEditions {
         SetAside.log(starts, clock.forEdition(), layers.batch());
     }
 
-    /** A clock after all that the lost disk has done. It is before the edits that a restored peer has made under the edition, if it can be. */
+    /** A clock after all that the lost disk has done. It is before the edits that its old copy has made under the edition, if it can be. */
     private static long endOfLostDisk(Layers layers) {
-        NavigableSet<Tau> ofRestored = SetAside.ownStamps(layers.batch());
+        NavigableSet<Tau> ofOldCopy = SetAside.unsafeStamps(layers.batch());
         Tau uptake = SetAside.lastForgottenStart(layers.batch());
         Tau[] firstEdit = {Tau.NEVER};
         layers.batch().scan(Space.LOG.key(), Space.LOG.key().tau(uptake), (key, entry) -> {
             Tau stamp = Decoder.ofKey(key).tau();
-            if (!ofRestored.contains(stamp)) {
+            if (!ofOldCopy.contains(stamp)) {
                 firstEdit[0] = Tau.NEVER;
             } else if (!Change.readLogged(layers.plan(), stamp, entry).isEmpty()) {
                 firstEdit[0] = Tau.min(firstEdit[0], stamp);
             }
             return true;
         });
-        return firstEdit[0].equals(Tau.NEVER) ? layers.meta().clock : firstEdit[0].clock() - 2;
+        return firstEdit[0].equals(Tau.NEVER) ? layers.meta().clock : firstEdit[0].clock() - 3;
     }
 
     private static Tau firstThatNoNeighbourHasSeen(Layers layers, Tau lastLogged) {

@@ -57,19 +57,18 @@ public final class SetAside {
     }
 
     /**
-     * Notes those that no neighbour is known to have. One that says when an edition began is forgotten instead, since only the lost disk's word
-     * counts on that. If it is that disk's, its keeper gives it back.
+     * Notes those that no neighbour is known to have. One that says when an edition began is forgotten instead, unless it came with the
+     * backup, since only the lost disk's word counts on that. If it is that disk's, its keeper gives it back.
      */
     private static void noteUnsafeEntries(Batch batch) {
         List<Tau> starts = new ArrayList<>();
         batch.scan(Space.LOG.key(), Space.LOG.key().tau(new Meta(batch).lastSafe.next()), (key, entry) -> {
             Tau stamp = Decoder.ofKey(key).tau();
-            if (LogReader.hasOnlyStarts(stamp, entry)) {
+            boolean isOfBackup = DiskState.isRestored(batch) && stamp.isAtMost(DiskState.lastOfBackup(batch));
+            if (LogReader.hasOnlyStarts(stamp, entry) && !isOfBackup) {
                 starts.add(stamp);
             } else {
-                boolean isSinceRestore = DiskState.isRestored(batch)
-                        && stamp.isAfter(DiskState.lastOfBackup(batch))
-                        && stamp.isOfRestoredPeer();
+                boolean isSinceRestore = DiskState.isRestored(batch) && !isOfBackup && stamp.isOfRestoredPeer();
                 batch.put(ownKey().tau(stamp), isSinceRestore ? Batch.NOTHING : MAY_BE_OF_LOST_DISK);
             }
             return true;
