@@ -20,6 +20,7 @@ Four of the first 35 stories differed, and shrank to two or three edits. The vis
 | The author follows only once its parent has another number | On paper. It sends nothing at the upgrade, but others hold the number until a laptop is back |
 | **The author's speaker finds the note from who had the number at the insert, and gives it as a patch that moves nothing** | Chosen (`EarlierReferences`). It is derived, so a recovery finds it again |
 
+- A peer that gets such a reference without its note finds one in the same way, since the author may be retired or away.
 - The patch is flagged, or each such row would count as moved.
 - If nobody had the number then, the note is that of its last ghost. Such an exam was entered while the end of the visit was held. This was the story that had been seen, and the one difference in the first 236 stories with the cure.
 - If the insert's support had seen another parent than the one that has the number in the order of stamps, there is no note. That child stays held, and is not given to the wrong student.

@@ -49,8 +49,10 @@ public record Message(
 
     /** Three bits count the rewrites in its chain of causes. With all of them set, what it causes keeps behind the {@link Horizon}. */
     public static final int REWRITE = 32, PACED = 7 * REWRITE;
-    /** It follows from an edition that drops rows. The corrections that it takes back stay at their homes. */
+    /** It follows from an edition that rewrites the past. Kept rows stay as they are, and the corrections that it takes back stay at their homes. */
     public static final int DROPS = 256;
+    /** It follows from an upgrade that derives rows again. That is no transaction, so nobody waits for a part of it that is stuck. */
+    public static final int UPGRADE = Integer.MIN_VALUE;
 
     /** It ends the rests of a message in which each change says which of them it needs. Format 15 had none. */
     private static final Tau BY_CHANGE = Tau.NEVER;
@@ -106,11 +108,11 @@ public record Message(
 
     /** The link on which it, or what caused it, was last stuck; or 0. */
     public static int via(int flags) {
-        return flags >> 9;
+        return (flags & ~UPGRADE) >> 9;
     }
 
     Message lateOn(int link) {
-        return new Message((flags & 511) | (link << 9), wave, launched, rests, changes, note);
+        return new Message((flags & (511 | UPGRADE)) | (link << 9), wave, launched, rests, changes, note);
     }
 
     /** What the messages that it causes inherit. */

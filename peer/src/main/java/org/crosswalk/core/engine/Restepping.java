@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosswalk.core.admission.ChangedByUpgrade;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
+import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Key;
@@ -63,12 +64,9 @@ final class Restepping {
         }
     }
 
-    /** Returns whether it has done a page. It waits for a campus that is still to be upgraded, or others would list its waves as held. */
+    /** Returns whether it has done a page. It waits for no neighbour, since edits do not either, and they rest on what it sends. */
     boolean work() {
-        if (table == DONE
-                || !core.jobs.isEmpty()
-                || !Submissions.hasRoom(core)
-                || !core.delivery.reachesAllCampuses()) {
+        if (table == DONE || !core.jobs.isEmpty() || !Submissions.hasRoom(core)) {
             return false;
         }
         List<Key> page = page(core.plan.rels.get(table), lastDone);
@@ -95,7 +93,7 @@ final class Restepping {
         Arrival arrival = new Arrival(core.gate, core.replay, wave, Arrival.Kind.REMOTE, 0);
         Firing firing = core.replay.step(speakers, Uptake.BEFORE_ALL, arrival);
         core.gate.file(arrival, true);
-        core.jobs.fire(firing, root, 0, wave, 0);
+        core.jobs.fire(firing, root, Message.UPGRADE, wave, 0);
         core.delivery.outboxes.announce(root);
     }
 

@@ -7,8 +7,9 @@ import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
 /**
- * The logs of format 14 and earlier do not say which parent a reference was written for. The peer that has entered the child finds that from the row
- * which had the number then, and its {@link Claim#FOLLOWS} patch gives the reference that note. From there on it travels like any other.
+ * The logs of format 14 and earlier do not say which parent a reference was written for. The first peer that has the child finds that from the row
+ * which had the number then, and its {@link Claim#FOLLOWS} patch gives the reference that note. From there on it travels like any other. That peer
+ * is the child's author, unless the author is retired or has yet to be upgraded.
  */
 final class EarlierReferences {
     /** The flags of a patch that leaves each reference where it leads. */
@@ -20,26 +21,38 @@ final class EarlierReferences {
         return patch.flags() == ONLY_NOTES;
     }
 
-    /** Whether an item may have an own row with a reference that lacks its note. */
+    /** Whether an item may have a row with a reference that lacks its note. */
     static boolean mayBeIn(State item) {
-        return item.inputs.stream().anyMatch(EarlierReferences::isOwnAndEarly);
+        return item.inputs.stream().anyMatch(EarlierReferences::isEarly);
     }
 
     /** Later formats write a text as an insert's support. That of a row which is taken over is a number in all of them. */
-    private static boolean isOwnAndEarly(Statement input) {
+    private static boolean isEarly(Statement input) {
         return input.isOwn()
-                && input.claim().exists()
-                && !(input.claim().support().value() instanceof Value.Text);
+                ? !input.claim().isEnteredSinceFormat15()
+                : input.isEntry() && input.claim().support().value() instanceof Value.Bool;
+    }
+
+    private static boolean isOneEarlyEntry(Life child) {
+        return child.statements.stream().anyMatch(EarlierReferences::isEarly)
+                && child.statements.stream()
+                                .map(each -> each.claim().root())
+                                .distinct()
+                                .count()
+                        == 1;
     }
 
     /** The cells of one reference, each with its note. They are left as they are if they have one, or none can be found. */
     static List<Cell> noted(Speaker speaker, Life child, Table.ForeignKey reference, List<Cell> written) {
         if (written.stream().anyMatch(Cell::namesItsParent)) {
             return written;
-        } else if (child.statements.stream().noneMatch(EarlierReferences::isOwnAndEarly) || !child.isOnlyOwn()) {
-            return written.size() == 1 && written.getFirst().verb() == Cell.Verb.CASCADE
-                    ? withoutThePin(speaker, child, reference.columns().getFirst(), written.getFirst())
-                    : written;
+        }
+        if (written.size() == 1
+                && written.getFirst().verb() == Cell.Verb.CASCADE
+                && !(child.isOnlyOwn() && isOneEarlyEntry(child))) {
+            return withoutThePin(speaker, child, reference.columns().getFirst(), written.getFirst());
+        } else if (!isOneEarlyEntry(child)) {
+            return written;
         }
         Tau entered =
                 written.stream().map(Cell::age).reduce(child.since, Tau::max).txn();
@@ -52,11 +65,12 @@ final class EarlierReferences {
                         written.get(reference.parentColumns().indexOf(column)).value()))
                 .toList();
         Stamps births = values.contains(Value.NULL) ? Stamps.NONE : birthsOfHolder(then, access, values);
+        int author = child.isOnlyOwn() ? speaker.plan.self : child.birth.origin();
         Stamps seen = child.statements.stream()
-                .filter(own -> own.isOwn() && PassedKeys.keepsItsParent(written.getFirst()))
-                .map(own -> own.claim().support().seen())
+                .filter(entry -> (entry.isOwn() || !child.isOnlyOwn()) && PassedKeys.keepsItsParent(written.getFirst()))
+                .map(entry -> entry.claim().support().seen())
                 .reduce(Stamps.NONE, Stamps::with);
-        if (seen.size() > 0 && !births.any(birth -> seen.has(birth) || birth.origin() == speaker.plan.self)) {
+        if (seen.size() > 0 && !births.any(birth -> seen.has(birth) || birth.origin() == author)) {
             // The number had passed on unheard. PassedKeys holds such a child.
             return written;
         }

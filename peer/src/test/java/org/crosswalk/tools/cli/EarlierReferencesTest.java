@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.tools.cli.Site.run;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.crosswalk.host.credentials.PrivateFiles;
@@ -34,9 +35,50 @@ class EarlierReferencesTest {
         }
     }
 
+    @Test
+    void alsoWhileTheLaptopIsAwayAndOnceItIsRetired(@TempDir Path folder) throws Exception {
+        Site site = EarlierRelease.FORMAT_14.unpackReferences(folder);
+        List<String> campuses = List.of("north", "south", "west");
+        try {
+            site.up("north", "south", "west");
+            site.settle();
+            run(0, "sql", site.net(), "west", "UPDATE student SET no = 'S2'");
+            assertThatTheyAreUnder("S2", site, campuses);
+
+            PrivateFiles.deleteAll(site.net().resolve("peers/laptop"));
+            Path mappings = site.net().resolve("mappings/all.map");
+            Files.writeString(mappings, Files.readString(mappings).replaceAll(".*laptop.*\n", ""));
+            run(0, "apply", site.net(), "--keep-rows");
+            run(0, "sql", site.net(), "south", "UPDATE student SET no = 'S3'");
+            assertThatTheyAreUnder("S3", site, campuses);
+        } finally {
+            site.down();
+        }
+    }
+
+    @Test
+    void alsoWhileACampusIsStillToBeUpgraded(@TempDir Path folder) throws Exception {
+        Site site = EarlierRelease.FORMAT_14.unpackReferences(folder);
+        try {
+            site.up("laptop", "north", "south");
+            site.settle();
+            run(0, "sql", site.net(), "north", "UPDATE student SET no = 'S2'");
+            assertThatTheyAreUnder("S2", site, List.of("laptop", "north", "south"));
+
+            site.up();
+            assertThatAllHaveThemUnder("S2", site);
+        } finally {
+            site.down();
+        }
+    }
+
     private static void assertThatAllHaveThemUnder(String number, Site site) throws IOException {
+        assertThatTheyAreUnder(number, site, List.of("laptop", "north", "south", "west"));
+    }
+
+    private static void assertThatTheyAreUnder(String number, Site site, List<String> peers) throws IOException {
         site.settle();
-        for (String peer : List.of("laptop", "north", "south", "west")) {
+        for (String peer : peers) {
             String key = List.of("laptop", "north").contains(peer) ? "no" : "id";
             assertThat(site.rows(
                             peer,

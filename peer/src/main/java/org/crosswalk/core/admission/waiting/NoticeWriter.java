@@ -47,6 +47,9 @@ final class NoticeWriter {
     }
 
     Set<Notice> describe(int to, Tau insert, Message message) {
+        if (message.is(Message.UPGRADE)) {
+            return Set.of();
+        }
         Set<Notice> notices = new LinkedHashSet<>();
         PlainCopies copies = new PlainCopies(plan, rows.present(), guards, constants, isUnsettled, message.changes());
         for (Change change : CountedRows.netChanges(plan, message.changes())) {
