@@ -82,6 +82,31 @@ public record DefinitionChange(Network before, Network after) {
         return Sets.intersection(before.peers().keySet(), after.peers().keySet());
     }
 
+    /** Names all that changes but for addresses, new tables, and new peers with their mappings and their places in the others' trust. */
+    public List<String> besidesNewPeers() {
+        Set<String> added = peers().added();
+        Set<String> ofNewPeers = after.mappings().stream()
+                .filter(mapping -> added.contains(mapping.source()) || added.contains(mapping.target()))
+                .map(Mapping::name)
+                .filter(mappings().added()::contains)
+                .collect(Collectors.toSet());
+        return Stream.of(
+                        peers().removed().stream().map(peer -> "peer " + peer),
+                        mappings()
+                                .all()
+                                .filter(name -> !ofNewPeers.contains(name))
+                                .map(name -> "mapping " + name),
+                        tables().changed().stream().map(table -> "table " + title(table)),
+                        trust().stream()
+                                .filter(peer -> !after.peer(peer)
+                                        .trust()
+                                        .without(added)
+                                        .equals(before.peer(peer).trust().without(added)))
+                                .map(peer -> "the trust of " + peer))
+                .flatMap(names -> names)
+                .toList();
+    }
+
     /** Why logs that were written under the old definition would be misread. */
     public List<String> dangers() {
         return dangers(FirstDefaults.NONE);

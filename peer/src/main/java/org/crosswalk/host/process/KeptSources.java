@@ -9,11 +9,13 @@ import org.crosswalk.core.program.Fate;
 import org.crosswalk.core.program.Version;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.definition.DefinitionChange;
+import org.crosswalk.model.api.Status;
 import org.crosswalk.model.network.Edition;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Network;
 import org.crosswalk.model.network.Peer;
 import org.crosswalk.model.network.Trust;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The peers that rows were kept from. When a change rewrites the past of such a peer, only its disk knows what it had sent, until it has taken
@@ -24,15 +26,23 @@ final class KeptSources {
 
     /**
      * Gives the mappings whose kept rows the change bears on. Fails with a message for the user if there are any, unless they are to be copied
-     * and each source answers that it is ready.
+     * and each source answers that it is ready, and has ended its mapping.
      */
     static List<Mapping> requireSafe(Path folder, DefinitionChange change, boolean keepsRows, boolean areCopied) {
-        List<Mapping> threatened = rewritesThePast(change, keepsRows) ? reachedBy(change, keepsRows) : List.of();
-        for (Mapping mapping : threatened) {
-            if (!isReady(folder, change.before().peer(mapping.source()))) {
+        List<Version> threatened = rewritesThePast(change, keepsRows) ? reachedBy(change, keepsRows) : List.of();
+        for (Version text : threatened) {
+            Mapping mapping = text.mapping();
+            Status source = statusOf(folder, change.before().peer(mapping.source()));
+            if (source == null || !source.state().equals("ready")) {
                 throw new IllegalArgumentException(
                         ("nothing was changed, since this change could alter the rows that were kept of mapping %1$s, unless %2$s has its data."
                                         + " Start %2$s, and apply again once it is ready. A peer that will never return can be retired with --keep-rows first")
+                                .formatted(mapping.name(), mapping.source()));
+            } else if (text.until().isAtMost(change.before().since())
+                    && Clocks.clockOf(source.definition()) < text.until().clock()) {
+                throw new IllegalArgumentException(
+                        ("nothing was changed, since %2$s still runs mapping %1$s, and would pass this change on to the rows that were kept of it."
+                                        + " Bring the folder that %2$s runs from up to date, run 'crosswalk apply' there, and then make this change again")
                                 .formatted(mapping.name(), mapping.source()));
             } else if (!areCopied) {
                 throw new IllegalArgumentException(
@@ -41,10 +51,10 @@ final class KeptSources {
                                 .formatted(mapping.name(), mapping.source(), mapping.target()));
             }
         }
-        return threatened;
+        return threatened.stream().map(Version::mapping).toList();
     }
 
-    private static List<Mapping> reachedBy(DefinitionChange change, boolean keepsRows) {
+    private static List<Version> reachedBy(DefinitionChange change, boolean keepsRows) {
         Network next = change.after()
                 .after(
                         change.before(),
@@ -54,11 +64,12 @@ final class KeptSources {
         return Atlas.of(next).numbers.texts().stream()
                 .map(List::getLast)
                 .filter(text -> text.fate() == Fate.KEPT)
-                .map(Version::mapping)
-                .filter(mapping -> change.staying().containsAll(List.of(mapping.source(), mapping.target()))
-                        && mapping.body().stream()
-                                .anyMatch(atom -> reach.contains(
-                                        mapping.source() + "." + atom.table().name())))
+                .filter(text -> change.staying()
+                        .containsAll(
+                                List.of(text.mapping().source(), text.mapping().target())))
+                .filter(text -> text.mapping().body().stream()
+                        .anyMatch(atom -> reach.contains(
+                                text.mapping().source() + "." + atom.table().name())))
                 .toList();
     }
 
@@ -80,11 +91,11 @@ final class KeptSources {
                                 || trust.distrusts(table, origin) != next.distrusts(table, origin)));
     }
 
-    private static boolean isReady(Path folder, Peer peer) {
+    private static @Nullable Status statusOf(Path folder, Peer peer) {
         try {
-            return PeerClient.reach(folder, peer).status().state().equals("ready");
+            return PeerClient.reach(folder, peer).status();
         } catch (IOException _) {
-            return false;
+            return null;
         }
     }
 }

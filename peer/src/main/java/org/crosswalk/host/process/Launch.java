@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The definition with which some peers start. That is the one in force, so no restart makes a change. The folder's edits come into
- * force only if no peer has run yet, or if they add a peer that is to start and no other has to start again. Addresses
+ * force only if no peer has run yet, or if they only add peers, one of which is to start, and no other has to start again. Addresses
  * also do while no peer runs.
  *
  * @param sources the folder's files, if it takes those; null if it takes what is in force
@@ -54,6 +54,7 @@ public record Launch(@Nullable Sources sources, Network network, String warning,
                 precondition.require(applied.network());
             }
             if (applied.hasAnyRun()) {
+                requireOnlyNewPeers(new DefinitionChange(applied.network(), current.network()));
                 applied.update(current.sources());
             } else {
                 applied.begin(current.sources());
@@ -110,6 +111,17 @@ public record Launch(@Nullable Sources sources, Network network, String warning,
                     "the peers run the definition that is in force, and not the edits in %s: %s"
                             .formatted(folder, refusal.getMessage()),
                     true);
+        }
+    }
+
+    /** Nobody sees a preview here, so nothing may change between the peers that are there. */
+    private static void requireOnlyNewPeers(DefinitionChange change) {
+        List<String> others = change.besidesNewPeers();
+        if (!others.isEmpty()) {
+            throw new IllegalArgumentException(
+                    ("nothing was changed, since the folder's edits do not only add %s. They also change %s."
+                                    + " Run 'crosswalk apply', which says what they do, and then this command again")
+                            .formatted(String.join(", ", change.peers().added()), String.join(", ", others)));
         }
     }
 

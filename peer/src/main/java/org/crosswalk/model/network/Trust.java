@@ -1,5 +1,7 @@
 package org.crosswalk.model.network;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +23,13 @@ public record Trust(
 
     public record Rules(Map<String, Integer> rank, Set<String> distrust, Set<String> acceptDeletes) {
         public static final Rules NONE = new Rules(Map.of(), Set.of(), Set.of());
+
+        private Rules without(Set<String> origins) {
+            return new Rules(
+                    Maps.filterKeys(rank, origin -> !origins.contains(origin)),
+                    Sets.difference(distrust, origins),
+                    Sets.difference(acceptDeletes, origins));
+        }
     }
 
     public int rank(String table, String origin) {
@@ -34,6 +43,17 @@ public record Trust(
     public boolean acceptsDeletes(String table, String origin) {
         return general.acceptDeletes().contains(origin)
                 || of(table).acceptDeletes().contains(origin);
+    }
+
+    /** What it says of all other origins. */
+    public Trust without(Set<String> origins) {
+        return new Trust(
+                general.without(origins),
+                Maps.filterValues(
+                        Maps.transformValues(tables, rules -> rules.without(origins)),
+                        rules -> !rules.equals(Rules.NONE)),
+                Sets.difference(strictOrder, origins),
+                may);
     }
 
     private Rules of(String table) {

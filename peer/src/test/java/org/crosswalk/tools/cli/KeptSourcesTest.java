@@ -1,6 +1,7 @@
 package org.crosswalk.tools.cli;
 
 import static com.google.common.collect.MoreCollectors.onlyElement;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.crosswalk.tools.cli.Site.run;
@@ -106,6 +107,30 @@ class KeptSourcesTest {
             run(0, "apply", site.net());
             site.settle();
             assertThat(site.students("west")).isEqualTo(1);
+        } finally {
+            site.down();
+        }
+    }
+
+    @Test
+    void northsMappingIsDroppedOnlyOnceSouthsBundleHasEndedItsOwn(@TempDir Path folder) throws Exception {
+        Site site = new Site(folder.resolve("network"), folder.resolve("data"));
+        Site bundle = new Site(folder.resolve("bundle"), site.data());
+        describe(site);
+        run(0, "bundle", site.net(), "south", bundle.net());
+        try {
+            site.up();
+            bundle.up();
+            Files.delete(site.net().resolve("mappings/on.map"));
+            run(0, "apply", site.net(), "--keep-rows");
+            Files.delete(site.net().resolve("mappings/out.map"));
+            Object[] drop = {"apply", site.net(), "--drop-rows", "--copy-kept-rows", folder.resolve("copies")};
+            assertThat(run(1, drop)).contains("nothing was changed", "south still runs mapping on");
+
+            Files.delete(bundle.net().resolve("mappings/on.map"));
+            Files.copy(site.net().resolve("peers/.applied"), bundle.net().resolve("peers/.applied"), REPLACE_EXISTING);
+            run(0, "apply", bundle.net(), "--keep-rows");
+            run(0, drop);
         } finally {
             site.down();
         }

@@ -94,6 +94,21 @@ class StartsTest {
     }
 
     @Test
+    void norDoesItChangeAnythingBetweenTheOthers() throws Exception {
+        Path toml = site.net().resolve("peers/south/peer.toml");
+        String addresses = Files.readString(toml);
+        network.campus("west").students("west", "south").students("south", "north");
+        Files.writeString(toml, addresses + "[trust]\nrank = { north = 5, west = 1 }\n");
+        assertThat(run(1, "up", site.net(), "--data", site.data()))
+                .contains("nothing was changed", "mapping south_students_north, the trust of south", "crosswalk apply");
+        assertThat(run(1, "bundle", site.net(), "west", folder.resolve("b"))).contains("nothing was changed");
+
+        Files.delete(site.net().resolve("mappings/south_students_north.map"));
+        Files.writeString(toml, addresses + "[trust]\nrank = { west = 1 }\n");
+        assertThat(run(0, "up", site.net(), "--data", site.data())).contains("1 started");
+    }
+
+    @Test
     void aStartThatFailsForWantOfSecretsChangesNothing() throws Exception {
         site.down();
         Path applied = site.net().resolve(".applied");
