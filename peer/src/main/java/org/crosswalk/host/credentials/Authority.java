@@ -192,7 +192,7 @@ final class Authority {
                 }
             }
             GeneralName[] names = hosts.stream().map(Hosts::nameOf).toArray(GeneralName[]::new);
-            register.add(signer.certificate(peer.name(), last.getPublicKey(), Revoked.lineOf(last), names));
+            register.add(signer.renewal(last, names));
         }
     }
 

@@ -50,7 +50,7 @@ public final class Keyring {
     private final People people;
     private final X509Certificate authority;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-    private final TokenKeys tokenKeys = new TokenKeys();
+    private final TokenKeys tokenKeys;
 
     private List<FileTime> readAt;
     private volatile @Nullable Roster roster;
@@ -62,6 +62,7 @@ public final class Keyring {
     public Keyring(Credentials credentials) throws IOException {
         this.credentials = credentials;
         people = new People(credentials);
+        tokenKeys = new TokenKeys(credentials);
         authority = credentials.authority();
         readAt = changedAt();
         readFiles();
@@ -230,8 +231,8 @@ public final class Keyring {
         try {
             readRefusals();
             proof = proofFor(credentials.certificate(), readKey());
-            tokenKeys.seen(certificate().getPublicKey(), Credentials.TOKEN, tokens.write());
-            tokenKeys.seen(certificate().getPublicKey(), Credentials.READ_TOKEN, tokens.read());
+            tokenKeys.seen(certificate(), Credentials.TOKEN, tokens.write());
+            tokenKeys.seen(certificate(), Credentials.READ_TOKEN, tokens.read());
             noteIfReplaced();
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw Tls.damaged(credentials.folder(), e);
@@ -289,12 +290,15 @@ public final class Keyring {
         Roster known = roster;
         X509Certificate own = certificate();
         X509Certificate listed = known == null ? null : known.certificateOf(Tls.peerName(own));
-        boolean isNow =
-                isRevoked(own) && listed != null && !listed.getPublicKey().equals(own.getPublicKey());
-        if (isNow && known != null) {
-            tokenKeys.replaced(own.getPublicKey(), known.time());
+        if (known != null && listed != null) {
+            tokenKeys.replacedBy(Revoked.lineOf(listed), revoked, known.time());
         }
-        isReplaced = isNow;
+        isReplaced = isRevoked(own) && listed != null && !listed.getPublicKey().equals(own.getPublicKey());
+        try {
+            tokenKeys.save();
+        } catch (IOException e) {
+            LOG.warning("a restart will forget which tokens came with which key: " + e);
+        }
     }
 
     private List<FileTime> changedAt() throws IOException {

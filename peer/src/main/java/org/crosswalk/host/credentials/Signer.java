@@ -2,6 +2,7 @@ package org.crosswalk.host.credentials;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -69,7 +70,7 @@ record Signer(KeyPair keys, Instant now) {
 
     /** Every one has the same key and name, so a client that has an earlier one goes on working. */
     X509Certificate authority(NameConstraints hosts) throws IOException, GeneralSecurityException {
-        return sign(draft(NAME, keys.getPublic(), newLine(), Lifetime.AUTHORITY)
+        return sign(draft(NAME, keys.getPublic(), newLine(), start(), Lifetime.AUTHORITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))
                 .addExtension(Extension.nameConstraints, true, hosts));
@@ -77,7 +78,20 @@ record Signer(KeyPair keys, Instant now) {
 
     X509Certificate certificate(String name, PublicKey key, BigInteger line, GeneralName... hosts)
             throws IOException, GeneralSecurityException {
-        X509v3CertificateBuilder draft = draft(new X500Name("CN=" + name), key, line, Lifetime.PEER)
+        return certificate(name, key, line, start(), hosts);
+    }
+
+    /** It is valid from when the last one was made, so that a clock which is far ahead makes none that clients refuse. */
+    X509Certificate renewal(X509Certificate last, GeneralName... hosts) throws IOException, GeneralSecurityException {
+        Date made = Date.from(
+                last.getNotAfter().toInstant().minus(Lifetime.PEER.length()).minus(Lifetime.CLOCK_SLACK));
+        return certificate(
+                Tls.peerName(last), last.getPublicKey(), Revoked.lineOf(last), Comparators.min(made, start()), hosts);
+    }
+
+    private X509Certificate certificate(String name, PublicKey key, BigInteger line, Date start, GeneralName... hosts)
+            throws IOException, GeneralSecurityException {
+        X509v3CertificateBuilder draft = draft(new X500Name("CN=" + name), key, line, start, Lifetime.PEER)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
         return sign(
@@ -98,12 +112,12 @@ record Signer(KeyPair keys, Instant now) {
         return Pem.revocationList(list.build(contentSigner()).getEncoded());
     }
 
-    private X509v3CertificateBuilder draft(X500Name subject, PublicKey key, BigInteger line, Lifetime term)
+    private X509v3CertificateBuilder draft(X500Name subject, PublicKey key, BigInteger line, Date start, Lifetime term)
             throws IOException, GeneralSecurityException {
         BigInteger serial = line.shiftLeft(Revoked.RENEWAL_BITS).or(new BigInteger(Revoked.RENEWAL_BITS, RANDOM));
         JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
         KeyPurposeId[] tlsOnly = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-        return new JcaX509v3CertificateBuilder(NAME, serial, start(), end(term.length()), subject, key)
+        return new JcaX509v3CertificateBuilder(NAME, serial, start, end(term.length()), subject, key)
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(tlsOnly))
                 .addExtension(Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(key))
                 .addExtension(

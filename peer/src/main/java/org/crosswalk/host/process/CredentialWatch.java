@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
@@ -21,6 +22,9 @@ final class CredentialWatch implements AutoCloseable {
     /** After a renewal, or one that failed. Two peers whose clocks disagree would otherwise undo each other's without end. */
     private static final Duration REST = Duration.ofHours(1);
 
+    /** The rest ends if the time of day is set by more than this, since the renewal may have gone by a wrong one. */
+    private static final Duration JUMP = Duration.ofDays(1);
+
     /** Renews the certificates if they are due and the authority is at hand, and returns whether it did. */
     interface Renewal {
         boolean run() throws IOException;
@@ -31,10 +35,13 @@ final class CredentialWatch implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().name("credentials").daemon().unstarted(this::watch);
+    private final InstantSource clock;
     private long restsUntilNs = System.nanoTime();
+    private Instant renewedAt = Instant.EPOCH;
     private String lastWarning = "";
 
-    CredentialWatch(Keyring keyring, Renewal renewal) {
+    CredentialWatch(Keyring keyring, Renewal renewal, InstantSource clock) {
+        this.clock = clock;
         this.keyring = keyring;
         this.renewal = renewal;
     }
@@ -58,12 +65,12 @@ final class CredentialWatch implements AutoCloseable {
     }
 
     /** Returns what is wrong, or nothing. */
-    private String look() {
+    String look() {
         try {
             if (keyring.refresh()) {
                 LOG.info("read the changed credentials");
             }
-            if (Lifetime.PEER.isDue(keyring.certificate(), Instant.now()) && System.nanoTime() - restsUntilNs >= 0) {
+            if (Lifetime.PEER.isDue(keyring.certificate(), clock.instant()) && !isResting()) {
                 renew();
             }
         } catch (IOException | RuntimeException e) {
@@ -75,10 +82,16 @@ final class CredentialWatch implements AutoCloseable {
                     ? "this peer's certificate and tokens have been replaced; copy its folder under secrets/ here"
                     : "this peer's certificate is revoked";
         }
-        return Lifetime.PEER.warning(own, Instant.now()).orElse("");
+        return Lifetime.PEER.warning(own, clock.instant()).orElse("");
+    }
+
+    private boolean isResting() {
+        return System.nanoTime() - restsUntilNs < 0
+                && Duration.between(renewedAt, clock.instant()).abs().compareTo(JUMP) < 0;
     }
 
     private void renew() throws IOException {
+        renewedAt = clock.instant();
         restsUntilNs = System.nanoTime() + REST.toNanos();
         if (renewal.run()) {
             LOG.info("renewed the network's certificates");

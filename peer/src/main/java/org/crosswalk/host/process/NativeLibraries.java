@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.util.internal.PlatformDependent;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.nio.channels.FileChannel;
@@ -16,13 +16,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.jar.JarEntry;
+import net.jpountz.util.Native;
 import org.crosswalk.host.credentials.PrivateFiles;
 import org.rocksdb.RocksDB;
 import org.rocksdb.util.Environment;
 import org.sqlite.util.LibraryLoaderUtil;
 
 /**
- * Loads the native code of RocksDB and SQLite from one copy in the user's cache. Left to themselves they unpack a copy
+ * Loads the native code of RocksDB, SQLite and LZ4 from one copy in the user's cache. Left to themselves they unpack a copy
  * for each process, which no other can share in memory, and which stays behind when the process is killed.
  */
 public final class NativeLibraries {
@@ -43,27 +44,40 @@ public final class NativeLibraries {
         if (System.getProperty(SQLITE_FOLDER) == null) {
             System.setProperty(SQLITE_FOLDER, unpackSqlite().toString());
         }
+        loadLz4();
         // Netty's own choice is the temporary folder, from which many servers let no code run.
         System.getProperties()
                 .putIfAbsent("io.netty.native.workdir", ProgramFiles.cache().toString());
         loaded = true;
     }
 
+    /** Its library looks only in a path that is fixed when the JVM starts, and has no call to be told of another copy. */
+    private static void loadLz4() throws IOException {
+        String os = PlatformDependent.normalizedOs();
+        String name = System.mapLibraryName("lz4-java");
+        String inJar = "/net/jpountz/util/%s/%s/%s"
+                .formatted(os.equals("osx") ? "darwin" : os, System.getProperty("os.arch"), name);
+        System.load(unpack(inJar, name).resolve(name).toAbsolutePath().toString());
+        try {
+            MethodHandles.privateLookupIn(Native.class, MethodHandles.lookup())
+                    .findStaticVarHandle(Native.class, "loaded", boolean.class)
+                    .setVolatile(true);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of lz4-java notes otherwise that it is loaded", e);
+        }
+    }
+
     /**
-     * Options that spare another JVM some of this work. BoringSSL and LZ4 can be shared only in this way; otherwise
-     * their libraries unpack them for the process, and delete the files.
+     * Options that spare another JVM some of this work. BoringSSL can be shared only in this way; otherwise
+     * its library unpacks it for the process, and deletes the file.
      */
     static List<String> jvmOptions() throws IOException {
         String os = PlatformDependent.normalizedOs();
         String tls = "libnetty_tcnative_" + os + "_" + PlatformDependent.normalizedArch()
                 + (os.equals("osx") ? ".jnilib" : ".so");
-        String lz4 = System.mapLibraryName("lz4-java");
-        String lz4InJar = "/net/jpountz/util/%s/%s/%s"
-                .formatted(os.equals("osx") ? "darwin" : os, System.getProperty("os.arch"), lz4);
         return List.of(
                 "-D" + SQLITE_FOLDER + "=" + unpackSqlite(),
-                "-Djava.library.path=" + unpack("/META-INF/native/" + tls, tls) + File.pathSeparator
-                        + unpack(lz4InJar, lz4));
+                "-Djava.library.path=" + unpack("/META-INF/native/" + tls, tls));
     }
 
     private static Path unpackSqlite() throws IOException {

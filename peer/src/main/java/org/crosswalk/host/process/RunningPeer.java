@@ -3,6 +3,7 @@ package org.crosswalk.host.process;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -58,8 +59,10 @@ public final class RunningPeer implements AutoCloseable {
         this.name = name;
         this.network = network;
         this.credentials = Credentials.of(networkFolder, name);
-        credentialWatch =
-                new CredentialWatch(keyring, () -> new Issuer(networkFolder, this.network).renewIfDue(List.of(name)));
+        credentialWatch = new CredentialWatch(
+                keyring,
+                () -> new Issuer(networkFolder, this.network).renewIfDue(List.of(name)),
+                InstantSource.system());
         this.keyring = keyring;
         this.data = data;
         this.sockets = sockets;

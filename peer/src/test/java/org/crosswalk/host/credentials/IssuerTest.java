@@ -159,7 +159,8 @@ class IssuerTest {
         assertThat(north.certificate().getNotAfter()).isAfter(first.getNotAfter());
         assertThat(north.certificate().getPublicKey()).isEqualTo(first.getPublicKey());
         assertThat(inDays(62).renewIfDue()).isFalse();
-        // That clock was wrong, so the certificates are not yet valid.
+        // That clock was wrong, so the certificates last too long.
+        assertThatCode(north.certificate()::checkValidity).doesNotThrowAnyException();
         assertThat(issuer(network).renewIfDue()).isTrue();
         assertThatCode(north.certificate()::checkValidity).doesNotThrowAnyException();
     }

@@ -15,6 +15,8 @@ import org.crosswalk.host.process.TestNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In whatever order a replaced peer's files come, its new tokens work in the end and its old ones never do. */
 class ReplacedTokensTest {
@@ -72,6 +74,23 @@ class ReplacedTokensTest {
         assertThat(keyring.access(old.token())).isEqualTo(Access.NONE);
         copy(fresh, "token");
         assertThat(keyring.access(fresh.token())).isEqualTo(Access.WRITE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatWasWrittenByHandStaysRefusedAfterARestart(boolean hasHeard) throws Exception {
+        if (hasHeard) {
+            keyring.learn(roster);
+        }
+        for (String file : List.of("tls.key", "tls.crt")) {
+            Files.copy(fresh.folder().resolve(file), running.folder().resolve(file), REPLACE_EXISTING);
+        }
+        keyring = new Keyring(running);
+        keyring.learn(roster);
+        assertThat(keyring.access(BY_HAND)).isEqualTo(Access.NONE);
+
+        Files.writeString(running.folder().resolve("read-token"), "another");
+        assertThat(new Keyring(running).access("another")).isEqualTo(Access.READ);
     }
 
     @Test

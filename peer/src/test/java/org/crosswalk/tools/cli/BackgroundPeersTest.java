@@ -129,6 +129,21 @@ class BackgroundPeersTest {
         assumeTrue(
                 Site.succeeds("mount", "-t", "tmpfs", "-o", "noexec", "tmpfs", temporary),
                 "mounting a file system needs root on Linux");
+        try {
+            runNorthAndKillIt(temporary);
+        } finally {
+            system("umount", temporary);
+        }
+    }
+
+    @Test
+    void aKilledPeerLeavesNothingInTheTemporaryFolder(@TempDir Path temporary) throws Exception {
+        runNorthAndKillIt(temporary);
+
+        assertThat(temporary).isEmptyDirectory();
+    }
+
+    private void runNorthAndKillIt(Path temporary) throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "-Djava.io.tmpdir=" + temporary,
@@ -142,9 +157,9 @@ class BackgroundPeersTest {
                     "north answers or ends",
                     () -> !north.isAlive() || site.client("north").answers());
             assertThat(north.isAlive()).isTrue();
+            site.client("north").commit(insertStudents(1, 100));
         } finally {
             north.destroyForcibly().waitFor();
-            system("umount", temporary);
         }
     }
 
