@@ -178,14 +178,18 @@ final class Consortium {
             return from.equals(to);
         }
         boolean isGrade = entity.is(Entity.EXAM) && column.equals(Entity.VALUE);
-        Set<String> reached = new HashSet<>(Set.of(from));
+        return reachedFrom(from, road -> road.isWhole() || isGrade).contains(to);
+    }
+
+    Set<String> reachedFrom(String site, Predicate<Road> isOpen) {
+        Set<String> reached = new HashSet<>(Set.of(site));
         for (int known = 0; known < reached.size(); ) {
             known = reached.size();
             roads.stream()
-                    .filter(road -> (road.isWhole() || isGrade) && reached.contains(road.from()))
+                    .filter(road -> isOpen.test(road) && reached.contains(road.from()))
                     .forEach(road -> reached.add(road.to()));
         }
-        return reached.contains(to);
+        return reached;
     }
 
     /** The opening sentences of a scenario. */

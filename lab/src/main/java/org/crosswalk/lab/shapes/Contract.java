@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.crosswalk.lab.shapes.Entity.Kind;
 import org.crosswalk.lab.shapes.Entity.Reference;
 import org.crosswalk.lab.shapes.Move.Commit;
@@ -82,8 +83,18 @@ final class Contract {
     /** A site without a table for a row has nowhere to type its edit. */
     private Optional<Row> edited(int number) {
         return register.shows(site, number)
-                ? Optional.of(register.row(number)).filter(row -> form(row.entity()) != Form.FLAT)
+                ? Optional.of(register.row(number))
+                        .filter(row -> form(row.entity()) != Form.FLAT && goesAllItsWays(row))
                 : Optional.empty();
+    }
+
+    /** An edit of a gathered parent takes only the roads that one of its children does. */
+    private boolean goesAllItsWays(Row row) {
+        Set<String> reached = consortium.reachedFrom(site, road -> register.carries(road, row));
+        return consortium.sites.stream()
+                .filter(other -> register.shows(other, row.number()))
+                .allMatch(other ->
+                        reached.contains(other) || !consortium.reaches(site, other, row.entity(), Entity.CODE));
     }
 
     private Optional<Register> inserted(Move.Insert insert) {
@@ -128,7 +139,15 @@ final class Contract {
         return parent != null
                 && register.shows(site, parent)
                 && register.row(parent).entity().is(reference.parent())
-                && (form(register.row(parent).entity()) != Form.FLAT || consortium.has(Feature.FLAT_ENTRIES));
+                && (form(register.row(parent).entity()) != Form.FLAT || mayRepeat(register.row(parent)));
+    }
+
+    /** A flat child types its parents' values again, which would replace a correction that its site has not heard of. */
+    private boolean mayRepeat(Row parent) {
+        return consortium.has(Feature.FLAT_ENTRIES)
+                && register.withAncestors(parent)
+                        .allMatch(row ->
+                                register.entries(row.number(), Entity.VALUE).size() == 1);
     }
 
     private Optional<Register> withValue(Row row, Move.Set set) {
@@ -202,10 +221,12 @@ final class Contract {
         return next.map(now -> now.without(gone));
     }
 
-    /** Otherwise a delete or a NULL only hides. */
+    /** Otherwise a delete or a NULL only hides. A peer accepts those of other peers, and not those of its own copies. */
     private boolean isAcceptedBy(String author, Entity entity, String column) {
         return author.equals(site)
-                || (consortium.has(Feature.ACCEPTS) && consortium.reaches(site, author, entity, column));
+                || (consortium.has(Feature.ACCEPTS)
+                        && !consortium.peer(author).equals(consortium.peer(site))
+                        && consortium.reaches(site, author, entity, column));
     }
 
     private Form form(Entity entity) {

@@ -120,6 +120,21 @@ final class Register {
         return shown.getOrDefault(site, Set.of()).contains(row);
     }
 
+    /** Whether a road carries a row, which for a gathered one takes a child. */
+    boolean carries(Road road, Row row) {
+        return withDescendants(row).stream()
+                .anyMatch(child ->
+                        shows(road.from(), child.number()) && takes(road, child) && bringsAlong(road, child, row));
+    }
+
+    private boolean bringsAlong(Road road, Row child, Row ancestor) {
+        return child.equals(ancestor)
+                || child.parents().values().stream()
+                        .map(this::row)
+                        .anyMatch(parent ->
+                                consortium.isGathered(road, parent.entity()) && bringsAlong(road, parent, ancestor));
+    }
+
     /** All that has been typed into a cell, the earliest first. */
     List<Entry> entries(int row, String column) {
         return entries.stream()
