@@ -79,6 +79,32 @@ paths:
                 properties:
                   ids: {type: array, items: {type: [integer, string]}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/births:
+    post:
+      operationId: births
+      summary: Tell which rows have some keys, so that an expect can name them
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [table, keys]
+              additionalProperties: false
+              properties:
+                table: {type: string, description: It comes before the keys.}
+                keys: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/Cells"}}
+      responses:
+        "200":
+          description: One for each key.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [births]
+                properties:
+                  births: {type: array, items: {type: [string, "null"]}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/query:
     post:
       operationId: query
@@ -542,6 +568,7 @@ components:
           properties:
             op: {const: expect}
             or_merge: {type: boolean}
+            birth: {type: string}
             recognised_by: {$ref: "#/components/schemas/Cells"}
             table: {type: string}
             key: {$ref: "#/components/schemas/Cells"}

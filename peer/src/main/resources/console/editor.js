@@ -1,5 +1,5 @@
 // The dialog that adds, changes or deletes one row.
-import {select, stopWaiting} from './api.js';
+import {call, select, stopWaiting} from './api.js';
 import {foreseeDelete, foreseeUpdate} from './cascade.js';
 import {commit, isInDoubt, isUnanswered, showDoubts} from './commit.js';
 import {button, form, html, list, note, problem} from './dom.js';
@@ -18,6 +18,7 @@ const STILL_UNSURE = ' It is still not known whether your earlier try was saved.
 const SAVED_BEFORE = 'Your first try was saved after all, without what you have changed since. Close this, and edit that row.';
 const CHANGED = 'Nothing was saved, because this row has changed meanwhile. ';
 const REACHED = 'Nothing was saved, because this row or those that refer to it have changed meanwhile. ';
+const ANOTHER = 'Nothing was saved: meanwhile this key has passed to another row. Close this, and look for yours.';
 const GONE = 'Nothing was saved: meanwhile this row has been deleted, or has got another key.';
 
 /** Longer than a double click, so that its second half cannot hit the button that comes then. */
@@ -42,6 +43,14 @@ export function editRow(network, table, row, done) {
   let isSaved = false;
   /** What a delete was foreseen to do. While it is in doubt it is repeated as it was. */
   let deletion = null;
+  /** Which row has the key. Another with the same values may get it while the dialog is open. */
+  const askBirth = async () => (await call('POST', '/v1/births', {table: table.name, keys: [key]})).births[0] ?? undefined;
+  let birth = null;
+  async function firstBirth() {
+    const text = birth ? birth.text : await askBirth();
+    return birth ??= {text};
+  }
+  if (row) firstBirth().catch(() => {});
 
   /** Runs what a button does, and shows what went wrong. */
   async function attempt(action) {
@@ -72,7 +81,7 @@ export function editRow(network, table, row, done) {
   /** The edit counts only if the row is still as the user saw it. */
   async function send(edit, isFinal, reached = []) {
     const others = reached.map(other => ({op: 'expect', ...other, row: {}}));
-    const edits = [...row ? [{op: 'expect', key, row}] : [], ...others, edit].map(part => ({table: table.name, ...part}));
+    const edits = [...row ? [{op: 'expect', key, row, birth: (await firstBirth()).text}] : [], ...others, edit].map(part => ({table: table.name, ...part}));
     const what = row ? `edit of ${table.name} ${subject.textContent}` : `new row in ${table.name}`;
     announce();
     try {
@@ -103,6 +112,7 @@ export function editRow(network, table, row, done) {
   async function catchUp() {
     const [current] = await select(table, isOneOf(table.key, [Object.values(key)]));
     if (!current) return GONE;
+    if (birth?.text && birth.text !== await askBirth()) return ANOTHER;
     const changes = differences(row, current);
     row = current;
     fields.forEach(({name, rebase}) => rebase(row[name]));

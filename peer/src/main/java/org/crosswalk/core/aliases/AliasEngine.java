@@ -175,6 +175,11 @@ public final class AliasEngine extends ForwardingEngine {
         return shownChanges(core.rows(table, afterKey == null ? null : aliases.meant(afterKey), limit));
     }
 
+    @Override
+    public List<Step.Change> rowsAt(Table table, List<List<Value>> keys) {
+        return shownChanges(core.rowsAt(table, keys.stream().map(aliases::meant).toList()));
+    }
+
     private Ready.Answer shown(Ready.Answer answer) {
         return answer.outcome() instanceof Outcome.Refused refused
                 ? new Ready.Answer(answer.request(), refused.respelled(aliases::shown))

@@ -189,6 +189,11 @@ public final class AlteredEngine extends ForwardingEngine {
     }
 
     @Override
+    public List<Step.Change> rowsAt(Table table, List<List<Value>> keys) {
+        return shownChanges(core.rowsAt(table.stored(), keys));
+    }
+
+    @Override
     Step.Change shown(Step.Change change) {
         Table table = shown(change.table());
         return new Step.Change(table, change.key(), shownRow(table, change.row()));

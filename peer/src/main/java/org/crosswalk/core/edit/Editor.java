@@ -18,15 +18,18 @@ import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.RowBirth;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.meaning.World;
 import org.crosswalk.core.replay.Change;
 import org.crosswalk.core.replay.Rows;
+import org.crosswalk.core.request.Expectations;
 import org.crosswalk.core.request.VisibleRows;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.api.Phrase;
+import org.crosswalk.model.api.Phrase.Quote;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.rights.ForbiddenException;
 import org.crosswalk.model.rights.Rights;
@@ -133,6 +136,18 @@ public final class Editor implements VisibleRows {
     /** Before the first edit. */
     public void noteSeen(List<Edit.Expect> expects) {
         expects.stream().filter(Edit.Expect::orMerge).forEach(sheet::noteSeen);
+        expects.stream().filter(expect -> expect.birth() != 0).forEach(this::requireItsBirth);
+    }
+
+    /** Its author has been allowed to see that the row is there. */
+    private void requireItsBirth(Edit.Expect expect) {
+        Draft row = requireNonNull(sheet.find(plan.rel(expect.table().name()), expect.key()));
+        requireOrTell(
+                RowBirth.of(requireNonNull(row.base)) == expect.birth(),
+                Expectations.STALE,
+                () -> Phrase.of(
+                        "%s is another row than the one that was read",
+                        Quote.ofKey(row.rel.table, expect.key()).in(row.values)));
     }
 
     public void run(Edit typed) {

@@ -3,9 +3,11 @@ package org.crosswalk.core.engine;
 import java.util.ArrayList;
 import java.util.List;
 import org.crosswalk.core.admission.Visibility;
+import org.crosswalk.core.boundary.Engine;
 import org.crosswalk.core.edit.EditRunner;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.RowBirth;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
@@ -44,6 +46,18 @@ final class VisiblePages {
             after = page.getLast().id;
             rows.trim();
         }
+        return found;
+    }
+
+    /** See {@link Engine#rowsAt}. */
+    List<Step.Change> at(Rel rel, List<List<Value>> keys) {
+        Tables shown = visibility.tables();
+        List<Step.Change> found = keys.stream()
+                .map(key -> shown.row(rel, key) instanceof Image row
+                        ? new Step.Change(rel.table, key, List.of(row.values()), 0, RowBirth.unlessGathered(row))
+                        : new Step.Change(rel.table, key, null))
+                .toList();
+        rows.trim();
         return found;
     }
 

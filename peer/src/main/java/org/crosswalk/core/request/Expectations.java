@@ -25,7 +25,7 @@ public final class Expectations {
      */
     static Outcome.@Nullable Refused check(List<Edit> edits, VisibleRows rows, VisibleRows heirs) {
         for (Edit edit : edits) {
-            if (edit instanceof Edit.Expect(var table, var key, var cells, var orMerge, var _) && !orMerge) {
+            if (edit instanceof Edit.Expect(var table, var key, var cells, var orMerge, var _, var _) && !orMerge) {
                 List<Value> row = rows.get(table, key);
                 String change = change(table, cells, row == null && cells == null ? heirs.get(table, key) : row);
                 if (change != null) {

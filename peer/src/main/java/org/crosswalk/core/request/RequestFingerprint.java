@@ -47,7 +47,7 @@ final class RequestFingerprint {
                 cells(table, out.octet('u').text(table.name()).values(fitted(table, key)), cells);
             case Edit.Delete(var table, var key, var isOnlyExpected) ->
                 out.octet(isOnlyExpected ? 'o' : 'd').text(table.name()).values(fitted(table, key));
-            case Edit.Expect(var table, var key, var cells, var orMerge, var _) ->
+            case Edit.Expect(var table, var key, var cells, var orMerge, var _, var _) ->
                 cells == null
                         ? out.octet(orMerge ? 'b' : 'a').text(table.name()).values(fitted(table, key))
                         : cells(

@@ -41,13 +41,16 @@ public final class EditJson {
                 }
                 writeKey(out, table, key);
             }
-            case Edit.Expect(var table, var key, var cells, var orMerge, var recognisedBy) -> {
+            case Edit.Expect(var table, var key, var cells, var orMerge, var recognisedBy, long birth) -> {
                 out.writeStringField("table", table.name());
                 out.writeStringField("op", "expect");
                 if (orMerge) {
                     out.writeBooleanField("or_merge", true);
                 }
                 writeKey(out, table, key);
+                if (birth != 0) {
+                    out.writeStringField("birth", Long.toHexString(birth));
+                }
                 if (recognisedBy != null) {
                     ValueJson.writeCells(out, "recognised_by", table, recognisedBy);
                 }

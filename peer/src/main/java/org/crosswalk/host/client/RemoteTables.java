@@ -5,11 +5,16 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import org.crosswalk.host.json.Json;
@@ -36,6 +41,9 @@ public record RemoteTables(
 
     /** How many ids one call reserves, which keeps the peer's turn short. */
     public static final int MAX_IDS = 10_000;
+
+    /** The same for births. */
+    public static final int MAX_BIRTHS = 500;
 
     private static final Duration PAUSE = Duration.ofMillis(250);
 
@@ -117,6 +125,42 @@ public record RemoteTables(
     public JsonNode why(Table table, List<Value> key) throws IOException {
         byte[] json = Json.bytes(out -> ValueJson.writeKey(out, table, key));
         return client.why(table.name(), new String(json, UTF_8));
+    }
+
+    /** See {@link Edit.Expect#birth}. It leaves out the keys that have no row, or none that the peer can name so. */
+    public Map<List<Value>, Long> births(Table table, Collection<List<Value>> keys) throws IOException {
+        Map<List<Value>, Long> births = new HashMap<>();
+        for (List<List<Value>> some : Iterables.partition(keys, MAX_BIRTHS)) {
+            JsonNode found = birthsOf(table, some);
+            for (int i = 0; i < some.size(); i++) {
+                if (found.path(i).isTextual()) {
+                    births.put(some.get(i), Long.parseUnsignedLong(found.path(i).asText(), 16));
+                }
+            }
+        }
+        return births;
+    }
+
+    private JsonNode birthsOf(Table table, List<List<Value>> keys) throws IOException {
+        byte[] request = Json.bytes(out -> {
+            out.writeStartObject();
+            out.writeStringField("table", table.name());
+            out.writeArrayFieldStart("keys");
+            for (List<Value> key : keys) {
+                ValueJson.writeKey(out, table, key);
+            }
+            out.writeEndArray();
+            out.writeEndObject();
+        });
+        try {
+            return client.send("POST", "/v1/births", request).path("births");
+        } catch (ApiException e) {
+            // The commands may be upgraded before their peer is. To a person, that calls an unknown path forbidden.
+            if (e.status() != 404 && e.status() != 403) {
+                throw e;
+            }
+            return MissingNode.getInstance();
+        }
     }
 
     /** Up to {@link #MAX_IDS} new ids for a generated column. */

@@ -66,6 +66,7 @@ public final class Api {
         return List.of(
                 people.route("POST", "/v1/transactions", WRITE, state.whenReady(commits)),
                 people.route("POST", "/v1/ids", WRITE, state.whenReady(new IdsEndpoint(peer, keeper))),
+                people.route("POST", "/v1/births", READ, state.whenReady(new BirthsEndpoint(peer, keeper))),
                 people.route("POST", "/v1/query", READ, state.whenReady(new QueryEndpoint(network, peer, keeper))),
                 people.route("GET", "/v1/export", READ, state.whenReady(new ExportEndpoint(peer, keeper))),
                 people.route("GET", "/v1/changes", READ, state.whenReady(new ChangesEndpoint(peer, keeper, searches))),

@@ -37,6 +37,7 @@ final class EditReader {
         boolean isOnlyExpected = false;
         boolean orMerge = false;
         boolean hasNullRow = false;
+        long birth = 0;
         Map<String, Map<Integer, Value>> parts = new HashMap<>();
         Map<String, TokenBuffer> early = new HashMap<>();
         for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
@@ -47,6 +48,7 @@ final class EditReader {
                 case "overriding" -> isOverriding = flag(in, field);
                 case "only_expected" -> isOnlyExpected = flag(in, field);
                 case "or_merge" -> orMerge = flag(in, field);
+                case "birth" -> birth = birth(text(in, field));
                 case "table" -> table = JsonRowReader.table(peer, text(in, field));
                 case "row", "key", "set", "recognised_by" -> {
                     if (field.equals("row") && in.hasToken(JsonToken.VALUE_NULL)) {
@@ -69,6 +71,9 @@ final class EditReader {
         }
         if (orMerge && !"expect".equals(op)) {
             throw new MalformedException("only an expect takes 'or_merge'");
+        }
+        if (birth != 0 && (!"expect".equals(op) || orMerge || hasNullRow)) {
+            throw new MalformedException("only an expect of a row, without 'or_merge', takes 'birth'");
         }
         if (transaction != null && table == null && early.isEmpty() && parts.isEmpty()) {
             return new Edit.Undo(transaction, null, List.of());
@@ -93,13 +98,20 @@ final class EditReader {
             return new Edit.Delete(table, delete.key(), true);
         }
         return edit instanceof Edit.Expect expect
-                ? new Edit.Expect(table, expect.key(), hasNullRow ? null : expect.cells(), orMerge, recognisedBy)
+                ? new Edit.Expect(table, expect.key(), hasNullRow ? null : expect.cells(), orMerge, recognisedBy, birth)
                 : edit;
     }
 
     private static Map<Integer, Value> cells(JsonParser in, Table table, String op, String part) throws IOException {
         return JsonRowReader.cells(
                 in, table, part.equals("key") || op.equals("expect") ? JsonRowReader::unrounded : Type::fit);
+    }
+
+    private static long birth(String text) {
+        if (!text.matches("[1-9a-f][0-9a-f]{0,15}")) {
+            throw new MalformedException("'birth' must be a text that /v1/births has given");
+        }
+        return Long.parseUnsignedLong(text, 16);
     }
 
     private static void refuseOverriddenIds(Edit.Insert insert, Consumer<ApiError> refuse) {

@@ -39,14 +39,25 @@ public sealed interface Edit {
      * @param cells null if the row is to be absent
      * @param orMerge nothing is refused, but the edits of that row do not override what their author has not seen
      * @param recognisedBy unless it is null, the row must still be the one that had these values, and not a later one under its key
+     * @param birth unless it is 0, the row must be the one that {@link Step.Change#came} with this, whatever its values
      */
     record Expect(
             Table table,
             List<Value> key,
             @Nullable Map<Integer, Value> cells,
             boolean orMerge,
-            @Nullable Map<Integer, Value> recognisedBy)
+            @Nullable Map<Integer, Value> recognisedBy,
+            long birth)
             implements Edit {
+        public Expect(
+                Table table,
+                List<Value> key,
+                @Nullable Map<Integer, Value> cells,
+                boolean orMerge,
+                @Nullable Map<Integer, Value> recognisedBy) {
+            this(table, key, cells, orMerge, recognisedBy, 0);
+        }
+
         public Expect(Table table, List<Value> key, @Nullable Map<Integer, Value> cells) {
             this(table, key, cells, false, null);
         }
@@ -58,7 +69,12 @@ public sealed interface Edit {
                     otherKey,
                     cells == null ? null : form.apply(cells),
                     orMerge,
-                    recognisedBy == null ? null : form.apply(recognisedBy));
+                    recognisedBy == null ? null : form.apply(recognisedBy),
+                    birth);
+        }
+
+        public Expect withBirth(long other) {
+            return new Expect(table, key, cells, orMerge, recognisedBy, other);
         }
     }
 

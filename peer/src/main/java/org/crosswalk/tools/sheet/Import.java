@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.crosswalk.core.request.Expectations;
 import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.client.SeenRows;
 import org.crosswalk.host.client.UnknownOutcomeException;
 import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.host.sql.syntax.SqlText;
@@ -210,11 +211,18 @@ public final class Import {
     /** Compares the batch with the table again if a row that it changes has gone meanwhile. */
     private void upsert(CheckedSheet sheet) throws IOException {
         long startNs = System.nanoTime();
+        SeenRows first = null;
         while (true) {
+            SeenRows seen = seenUnderItsKeys(sheet);
+            first = Objects.requireNonNullElse(first, seen);
+            if (seen.passedOnSince(first).orElse(null) instanceof SeenRows.Name name) {
+                throw new SheetException(lines(batch.firstKey(), batch.lastKey()) + ": " + name
+                        + " has become another row during the import; check whom the file means");
+            }
             Upserts upserts = new Upserts(remote, sheet, batch.values());
             try {
                 if (upserts.unchangedRows < batch.size()) {
-                    send(upserts.edits);
+                    send(seen.namedIn(upserts.edits, List.of()));
                 }
                 unchangedRows += upserts.unchangedRows;
                 return;
@@ -225,6 +233,20 @@ public final class Import {
                 }
             }
         }
+    }
+
+    /** A row that is found by a UNIQUE rule is named by that and by its key. */
+    private SeenRows seenUnderItsKeys(CheckedSheet sheet) throws IOException {
+        Table table = remote.table(sheet.table.name());
+        SeenRows seen = new SeenRows(remote);
+        if (table.key().equals(sheet.table.key())) {
+            seen.note(batch.values().stream()
+                    .map(sheet::key)
+                    .filter(key -> key.stream().allMatch(Value::isReal))
+                    .map(key -> new SeenRows.Name(table, key))
+                    .toList());
+        }
+        return seen;
     }
 
     private void send(List<Edit> edits) throws IOException {

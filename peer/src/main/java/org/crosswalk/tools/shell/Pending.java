@@ -9,8 +9,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.crosswalk.host.client.Answer;
 import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.client.SeenRows;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.host.sql.syntax.StatementException;
 import org.crosswalk.host.sql.syntax.Syntax;
@@ -40,6 +43,9 @@ final class Pending {
     private final List<Edit> edits = new ArrayList<>();
     private final Map<Table, Map<List<Value>, Step.Change>> rows = new LinkedHashMap<>();
     private final Reads reads = new Reads();
+
+    /** The peer's rows that the edits change, or newly refer to. */
+    final Set<SeenRows.Name> named = new LinkedHashSet<>();
 
     /** By the table's name: why its rows are not known until the commit. */
     private final Map<String, String> closed = new HashMap<>();
@@ -85,17 +91,47 @@ final class Pending {
     }
 
     /** Takes the changes of one statement, which may rest on the rows that it has read, or that any query before it has. */
-    void add(ParseTree statement, Table table, List<Change> changes) {
+    void add(ParseTree statement, Table table, List<Change> changes, Map<String, Table> tables) {
         if (edits.size() + changes.size() > RemoteTables.MAX_EDITS) {
             throw tooMany();
         }
         show(table, changes);
         changes.forEach(change -> edits.add(change.edit()));
+        changes.stream()
+                .filter(change -> !(change.edit() instanceof Edit.Insert))
+                .forEach(change -> name(table, change.oldKey()));
         reads.add(table, changes, false);
+        changes.forEach(change -> nameParents(table, change, tables));
         queried.forEach(reads::note);
         rows.keySet().stream()
                 .filter(edited -> Syntax.mentions(statement, edited.name()) > 0)
                 .forEach(edited -> reads.note(edited.name(), Queried.named(statement, edited)));
+    }
+
+    private void name(Table table, List<Value> key) {
+        SeenRows.Name name = new SeenRows.Name(table, key);
+        if (!reads.has(name) && key.stream().allMatch(Value::isReal)) {
+            named.add(name);
+        }
+    }
+
+    private void nameParents(Table table, Change change, Map<String, Table> tables) {
+        for (Table.ForeignKey reference : table.foreignKeys()) {
+            Table parent = requireNonNull(tables.get(reference.parent()));
+            if (change.row() instanceof List<Value> row
+                    && reference.parentColumns().equals(parent.key())
+                    && !(change.edit() instanceof Edit.Update update
+                            && Collections.disjoint(update.cells().keySet(), reference.columns()))) {
+                name(
+                        parent,
+                        IntStream.range(0, parent.key().size())
+                                .mapToObj(i -> parent.columns()
+                                        .get(parent.key().get(i))
+                                        .type()
+                                        .fitOrKeep(row.get(reference.columns().get(i))))
+                                .toList());
+            }
+        }
     }
 
     /** Takes what one foreign key's action does. That is not sent, since the peer does it by itself. */

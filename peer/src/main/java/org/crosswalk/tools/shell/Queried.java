@@ -61,6 +61,10 @@ final class Queried {
         return columns.getOrDefault(table.name(), Set.of());
     }
 
+    boolean mayBeUsed() {
+        return !used.isEmpty();
+    }
+
     boolean mayBeUsed(Table table) {
         return used.contains(table.name());
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.crosswalk.host.client.SeenRows;
 import org.crosswalk.host.sql.translate.HiddenCells;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Step;
@@ -107,6 +108,11 @@ final class Reads {
             }
         }
         return expects;
+    }
+
+    /** Whether the statements so far have left a row of theirs under this key. */
+    boolean has(SeenRows.Name name) {
+        return rows.containsKey(new Name(name.table().name(), name.key()));
     }
 
     private Optional<Row> take(Table table, Pending.Change change) {

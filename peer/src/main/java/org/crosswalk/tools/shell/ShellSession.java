@@ -54,7 +54,7 @@ public final class ShellSession {
                 if (open != null) {
                     throw new StatementException("a transaction is open already");
                 }
-                open = begin();
+                open = begin().keptOpen();
                 yield new StatementResult("Transaction begun.", null);
             }
             case SqlParser.CommitContext _ -> {

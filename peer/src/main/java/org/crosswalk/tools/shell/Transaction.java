@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.crosswalk.core.request.Expectations;
 import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.client.SeenRows;
 import org.crosswalk.host.sql.syntax.SqlParser;
 import org.crosswalk.host.sql.syntax.StatementException;
 import org.crosswalk.model.api.Edit;
@@ -29,12 +30,23 @@ final class Transaction {
     private final FixedTime time = new FixedTime(LocalDateTime.now(ZoneOffset.UTC));
     private List<Ran> statements = new ArrayList<>();
     private Writes writes;
+    private SeenRows seen;
+
+    /** Somebody has been told of its edits, and may take a while to commit them. */
+    private boolean isWatched;
 
     /** @param isAttended whether a statement may be written after the answers to earlier ones were read */
     Transaction(RemoteTables remote, boolean isAttended) {
         this.remote = remote;
         this.isAttended = isAttended;
         writes = new Writes(remote);
+        seen = new SeenRows(remote);
+    }
+
+    /** For one that stays open between its statements. */
+    Transaction keptOpen() {
+        isWatched = isAttended;
+        return this;
     }
 
     /** A query, an INSERT, an UPDATE or a DELETE. One that fails has no effect. */
@@ -63,7 +75,7 @@ final class Transaction {
             if (isSteady(areSeen, change)) {
                 List<Edit> edits = writes.pending.edits();
                 try {
-                    return edits.isEmpty() ? null : remote.commit(edits);
+                    return edits.isEmpty() ? null : remote.commit(seen.namedIn(edits, writes.pending.named));
                 } catch (ApiException e) {
                     if (!e.code().equals(Expectations.STALE)) {
                         throw e;
@@ -78,7 +90,13 @@ final class Transaction {
             }
             // By chance, so that two who have met do not meet again.
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(pauseNs));
+            SeenRows earlier = seen;
+            seen = new SeenRows(remote);
             runAgain(_ -> areSeen, change);
+            if (isWatched && seen.passedOnSince(earlier).orElse(null) instanceof SeenRows.Name name) {
+                throw new StatementException("nothing was committed: " + name
+                        + " is another row by now. Look at it, and run the transaction again");
+            }
         }
     }
 
@@ -88,6 +106,10 @@ final class Transaction {
      */
     private boolean isSteady(boolean areSeen, String cause) throws IOException {
         if (!writes.pending.editsQueriedTable()) {
+            if (!areSeen && writes.pending.queried.mayBeUsed() && !writes.pending.named.isEmpty()) {
+                // A key may have passed on between its subquery and the question for the births.
+                runAgain(_ -> false, cause);
+            }
             return true;
         }
         Pending first = writes.pending;
@@ -114,6 +136,10 @@ final class Transaction {
     private StatementResult run(SqlParser.StatementContext statement, ReservedIds ids) throws IOException {
         StatementResult effect = writes.run(statement, ids, isAttended);
         statements.add(new Ran(statement, ids, effect));
+        // Otherwise an edit depends on nothing but what its expect states, and is as good for any row that has this.
+        if (isWatched || writes.pending.queried.mayBeUsed()) {
+            seen.note(writes.pending.named);
+        }
         return effect;
     }
 }

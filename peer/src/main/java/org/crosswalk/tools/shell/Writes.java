@@ -71,7 +71,7 @@ public final class Writes {
     }
 
     private void add(ParseTree statement, Table table, List<Pending.Change> changes) {
-        pending.add(statement, table, changes);
+        pending.add(statement, table, changes, remote.peer().tables());
         actions.add(table, changes);
         fills.add(table, changes);
     }

@@ -137,6 +137,15 @@ final class Browser implements AutoCloseable {
         });
     }
 
+    /** Until the page has had an answer from this path. */
+    void awaitRequest(String path) {
+        await(
+                "an answer from " + path,
+                () -> Boolean.TRUE.equals(driver.executeScript(
+                        "return performance.getEntriesByType('resource').some(one => one.name.endsWith(arguments[0]))",
+                        path)));
+    }
+
     void awaitText(String selector, String text) {
         awaitMatch(selector, Pattern.quote(text));
     }

@@ -42,6 +42,22 @@ class ConsoleFollowsRowsTest extends AtTheOffice {
     }
 
     @Test
+    void anEditIsNotSavedToAnotherRowWithTheSameKeyAndValues() {
+        registry.commit("office", "INSERT INTO memo (id, body) VALUES (1, 'alike'), (2, 'alike')");
+        browser.click("memo");
+        browser.awaitText("td", "alike");
+        browser.driver.findElement(By.cssSelector("[data-row]")).click();
+        browser.awaitText("dialog h1", "memo: id 1");
+        browser.awaitRequest("/v1/births");
+        registry.commit("office", "UPDATE memo SET id = 3 WHERE id = 1; UPDATE memo SET id = 1 WHERE id = 2");
+        browser.driver.findElement(By.cssSelector("dialog [name=body]")).sendKeys("!");
+        browser.click("Save");
+
+        browser.awaitText("dialog", "has passed to another row");
+        assertThat(registry.rows("office", "SELECT body FROM memo")).containsExactly("alike", "alike");
+    }
+
+    @Test
     void whyFollowsARowToItsFilledId() {
         registry.commit("home", "INSERT INTO result VALUES (1, 'LAW1', 4)");
         browser.click("course");

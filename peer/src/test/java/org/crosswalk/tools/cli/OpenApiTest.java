@@ -99,6 +99,7 @@ class OpenApiTest extends WithConsortium {
         assertThat(get("campus", "/v1/receipt?transaction=" + loser).has("loss"))
                 .isTrue();
         get("campus", "/v1/network");
+        send("campus", "POST", "/v1/births", "{'table': 'student', 'keys': [{'id': 1}]}");
         send("campus", "POST", "/v1/ids", "{'table': 'exam', 'column': 'id', 'count': 2}");
         String edits = "{'op': 'expect', 'table': 'student', 'key': {'id': 1}, 'row': null}, "
                 + "{'op': 'insert', 'table': 'student', 'row': {'name': 'Ada'}, 'overriding': false}";

@@ -225,8 +225,7 @@ class RightsToReadTest extends WithClerks {
     void everyOtherDocumentedCallIsForbidden() throws Exception {
         Set<String> open = Set.of(
                 "transactions",
-                "ids",
-                "query",
+                "ids", "births", "query",
                 "export",
                 "changes",
                 "held",

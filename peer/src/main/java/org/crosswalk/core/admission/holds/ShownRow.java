@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
-import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.RowBirth;
 import org.crosswalk.core.meaning.Stamps;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Tau;
@@ -35,14 +35,13 @@ final class ShownRow {
         birth = image.life().birth();
         values = image.values();
         placeholders = StepMaker.placeholders(values);
-        Life oldest = image.life();
+
         for (Image.Piece part : image.parts()) {
             if (part.life().isLive()) {
                 parts.add(new LivePart(part.life().birth(), part.life().births()));
-                oldest = part.life().birth().isBefore(oldest.birth()) ? part.life() : oldest;
             }
         }
-        identity = ((Value.Int) oldest.identity()).value() | 1;
+        identity = RowBirth.of(image);
         Claim support = image.support();
         isMoved = support.is(Claim.MOVED);
         isGathered = support.member().isSome() || !support.support().value().isReal();

@@ -1,0 +1,109 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import org.crosswalk.host.client.Addresses;
+import org.crosswalk.host.client.PeerClient;
+import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.tools.shell.ShellSession;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ada's number passes to Bob while a client is about to write on her. Their exams have the same values. */
+class SeenRowsTest extends WithOwnNetwork {
+    private static final String GRADES =
+            "SELECT name, course, grade FROM exam JOIN student ON no = student ORDER BY 1, 2";
+
+    @SuppressWarnings("NullAway.Init")
+    private ShellSession shell;
+
+    @BeforeEach
+    void enrol() throws Exception {
+        campus("north", """
+                CREATE TABLE student (no TEXT PRIMARY KEY, name TEXT NOT NULL);
+                CREATE TABLE exam (student TEXT REFERENCES student ON UPDATE CASCADE, course TEXT, grade INTEGER, PRIMARY KEY (student, course));""");
+        start();
+        registry.ok(
+                "sql",
+                "north",
+                "INSERT INTO student VALUES ('R1', 'Ada'), ('R2', 'Bob'); INSERT INTO exam VALUES ('R1', 'LAW', NULL), ('R2', 'LAW', NULL)");
+        shell = new ShellSession(new RemoteTables(
+                registry.network.peer("north"), PeerClient.of(registry.folder, registry.network.peer("north"))));
+    }
+
+    @Test
+    void statementsThatFindHerByNameFollowHer() throws IOException {
+        shell.run("BEGIN");
+        shell.run("UPDATE exam SET grade = 9 WHERE student IN (SELECT no FROM student WHERE name = 'Ada')");
+        passHerNumberOn();
+        shell.run("COMMIT");
+        assertThat(registry.rows("north", GRADES)).containsExactly("Ada,LAW,9", "Bob,LAW,");
+    }
+
+    @Test
+    void soDoesANewExam() throws IOException {
+        shell.run("BEGIN");
+        shell.run("INSERT INTO exam SELECT no, 'ART', 7 FROM student WHERE name = 'Ada'");
+        passHerNumberOn();
+        shell.run("COMMIT");
+        assertThat(registry.rows("north", GRADES)).containsExactly("Ada,ART,7", "Ada,LAW,", "Bob,LAW,");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE exam SET grade = 9 WHERE student = 'R1'",
+                "DELETE FROM exam WHERE student = 'R1'",
+                "INSERT INTO exam VALUES ('R1', 'ART', 7)"
+            })
+    void oneThatNamesHerNumberIsNotCommitted(String statement) throws IOException {
+        shell.run("BEGIN");
+        shell.run(statement);
+        passHerNumberOn();
+        assertThatThrownBy(() -> shell.run("COMMIT"))
+                .hasMessageContaining("'R1'")
+                .hasMessageContaining("is another row by now");
+        assertThat(registry.rows("north", GRADES)).containsExactly("Ada,LAW,", "Bob,LAW,");
+    }
+
+    @Test
+    void aClerkLearnsTheBirthsOfHerRowsAloneAndCanNameThem() throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            String token = Site.run(
+                    0,
+                    "user",
+                    "add",
+                    registry.folder,
+                    "north",
+                    "ines",
+                    "--may",
+                    "write exam(grade) where student = 'R1'");
+            Clerk clerk = new Clerk(http, Addresses.apiUri(registry.network.peer("north")), token.strip());
+            String key = "{'student': 'R1', 'course': 'LAW'}";
+            String births = clerk.call(
+                    "POST",
+                    "/v1/births",
+                    ("{'table': 'exam', 'keys': [" + key + ", " + key.replace("R1", "R2") + "]}").replace('\'', '"'));
+            assertThat(births).matches("200 \\{'births':\\['\\w+',null]}");
+            String expect = "{'op': 'expect', 'table': 'exam', 'key': %s, 'row': {}, 'birth': '%s'}"
+                    .formatted(key, births.replaceAll(".*\\['(\\w+)'.*", "$1"));
+            String erase = WithClerks.update("exam", "'student': 'R1', 'course': 'LAW'", "'grade': null");
+
+            assertThat(clerk.edit(expect, erase)).startsWith("200");
+            passHerNumberOn();
+            assertThat(clerk.edit(expect, erase)).startsWith("409").contains("stale", "another row");
+        }
+    }
+
+    private void passHerNumberOn() {
+        registry.ok(
+                "sql",
+                "north",
+                "UPDATE student SET no = 'R3' WHERE no = 'R1'; UPDATE student SET no = 'R1' WHERE no = 'R2'");
+    }
+}
