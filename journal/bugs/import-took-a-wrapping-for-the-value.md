@@ -8,4 +8,6 @@
 
 **Fix.** Empty columns at the header's ends do not count. An apostrophe before figures, or in a column that is no text, is a guard, and an export doubles one that is meant. Before letters it may be part of a name, so it stays, and the sheet is refused if the table has the same text without it. The guess at UTF-16 without a byte order mark is gone; the message names the option.
 
+The first fix took the apostrophe off a class called `'24` too, which a tester found at once. Now a cell stays as it is if the column has just that text, and the first other one is named.
+
 **Test.** `ImportWrappingsTest`, and two more sheets in `SheetTest`.

@@ -42,6 +42,12 @@ public final class Guard {
 
     private Guard() {}
 
+    /** An export of an earlier release, or a database, writes a text such as {@code '24} just so too. */
+    public static boolean isApostropheAndFigures(String cell) {
+        return cell.startsWith("'")
+                && FIGURES.matcher(CharMatcher.is('\'').trimLeadingFrom(cell)).matches();
+    }
+
     /** For a cell in which an apostrophe at the start is, or may be, no part of the value. */
     public static String withoutApostrophe(String text) {
         return APOSTROPHES.trimLeadingFrom(text);

@@ -1,5 +1,6 @@
 package org.crosswalk.tools.sheet;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,6 +18,7 @@ import org.crosswalk.host.csv.SheetException;
 import org.crosswalk.host.sql.syntax.SqlText;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** A file whose every row fits a table. It is read several times instead of being kept in memory. */
 public final class CheckedSheet {
@@ -54,7 +56,11 @@ public final class CheckedSheet {
             Path file, RemoteTables remote, String table, SheetOptions options, long fromLine, Progress progress)
             throws IOException {
         CheckedSheet sheet = new CheckedSheet(
-                file, SheetLayout.of(file, remote.table(table), remote.peer().tables(), options), fromLine, progress);
+                file,
+                SheetLayout.of(file, remote.table(table), remote.peer().tables(), options),
+                fromLine,
+                progress,
+                remote);
         List<String> problems = new ArrayList<>();
         for (ParentIds parent : sheet.parents) {
             parent.find(remote).limit(MAX_PROBLEMS).forEach(problems::add);
@@ -65,7 +71,9 @@ public final class CheckedSheet {
         return sheet;
     }
 
-    CheckedSheet(Path file, SheetLayout layout, long fromLine, Progress progress) throws IOException {
+    /** Without a peer, the table counts as empty. */
+    CheckedSheet(Path file, SheetLayout layout, long fromLine, Progress progress, @Nullable RemoteTables remote)
+            throws IOException {
         this.fromLine = fromLine;
         this.file = file;
         table = layout.keyed();
@@ -95,6 +103,11 @@ public final class CheckedSheet {
             }
             reader.observedAll();
         }
+        if (remote != null) {
+            for (int column : reader.guardedColumns) {
+                reader.withApostrophes.putAll(column, textsWithApostrophes(remote, layout, column));
+            }
+        }
         check(progress);
         if (reader.hasSpareCommas()) {
             try (Sheet sheet = new Sheet(file, written, options)) {
@@ -105,10 +118,30 @@ public final class CheckedSheet {
         if (reader.firstRounding != null) {
             progress.note("Numbers are rounded to fit their columns, first on " + reader.firstRounding + ".");
         }
+        if (reader.firstUnguarded != null) {
+            progress.note("An apostrophe before figures is taken off, first on " + reader.firstUnguarded
+                    + ". Write two if it is meant.");
+        }
         if (reader.firstSkipped != null) {
             progress.note("Empty cells leave the table's values as they are, first on " + reader.firstSkipped
                     + ". With --erase-empty they erase them.");
         }
+    }
+
+    private static List<Value> textsWithApostrophes(RemoteTables remote, SheetLayout layout, int column)
+            throws IOException {
+        ParentName parent = layout.parents().stream()
+                .filter(name -> name.column() == column)
+                .findFirst()
+                .orElse(null);
+        Table table = parent == null ? layout.keyed() : parent.parent();
+        return Lists.transform(
+                remote.query("SELECT DISTINCT %1$s FROM %2$s WHERE %1$s > '''' AND %1$s < ''':'"
+                                .formatted(
+                                        SqlText.columns(table, List.of(parent == null ? column : parent.unique())),
+                                        SqlText.name(table.name())))
+                        .rows(),
+                List::getFirst);
     }
 
     public long rows() {

@@ -1,5 +1,7 @@
 package org.crosswalk.tools.sheet;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;
@@ -7,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.crosswalk.host.csv.Guard;
@@ -39,6 +43,16 @@ final class RowReader {
     private final SheetOptions options;
     private final Convention<DecimalMark> numbers;
     private final Convention<DateOrder> dates;
+    /** The columns of texts that have a cell such as {@code '24}. */
+    final Set<Integer> guardedColumns = new TreeSet<>();
+
+    /** By column, the table's texts that begin with an apostrophe. In a cell that says just that, it is no guard. */
+    final SetMultimap<Integer, Value> withApostrophes = HashMultimap.create();
+
+    /** The first text from which such an apostrophe was taken, if any has been read. */
+    @Nullable
+    String firstUnguarded;
+
     private boolean commaInNumber;
     private int fewestCells = Integer.MAX_VALUE;
 
@@ -73,6 +87,9 @@ final class RowReader {
                     commaInNumber |= text.contains(",");
                 } else if ((kind == Type.Kind.DATE || kind == Type.Kind.TIMESTAMP) && text.indexOf('-') != 4) {
                     dates.observe(text);
+                } else if (kind == Type.Kind.TEXT
+                        && Guard.isApostropheAndFigures(Guard.trim(row.cells().get(i)))) {
+                    guardedColumns.add(column);
                 }
             }
         }
@@ -179,6 +196,17 @@ final class RowReader {
         Table.Column column = table.columns().get(position);
         try {
             Value value = Guard.read(row.cells().get(index), options.nullText());
+            if (guardedColumns.contains(position)
+                    && Guard.trim(row.cells().get(index)) instanceof String cell
+                    && Guard.isApostropheAndFigures(cell)) {
+                // A doubled one is that of an export.
+                if (!cell.startsWith("''") && withApostrophes.containsEntry(position, new Value.Text(cell))) {
+                    value = new Value.Text(cell);
+                } else if (firstUnguarded == null) {
+                    firstUnguarded = "line " + row.line() + ": " + column.name() + ": " + cell + " becomes "
+                            + Values.plain(value);
+                }
+            }
             if (value instanceof Value.Null && column.notNull()) {
                 if (!table.isFilledIn(position)) {
                     throw new ValueException("it is empty, but needs a value");

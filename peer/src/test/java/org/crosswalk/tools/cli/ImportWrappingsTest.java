@@ -61,4 +61,12 @@ class ImportWrappingsTest extends WithOwnNetwork {
 
         assertThat(registry.ok("import", "north", "student", file, "--upsert")).contains("Nothing was committed");
     }
+
+    @Test
+    void norIsOneTakenFromATextThatTheTableHas() throws Exception {
+        registry.ok("sql", "north", "INSERT INTO student VALUES ('''24', 2, '''68')");
+
+        assertThat(registry.ok("import", "north", "student", sheet("number,remark", "'24,'68"), "--upsert"))
+                .contains("Nothing was committed");
+    }
 }

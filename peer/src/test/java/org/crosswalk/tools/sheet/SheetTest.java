@@ -208,7 +208,8 @@ class SheetTest {
     void roundingIsReported() throws IOException {
         Path file = Files.writeString(folder.resolve("sheet.csv"), "student_id,mark\n1,8.1000000000000014\n2,8.1235\n");
         StringWriter said = new StringWriter();
-        new CheckedSheet(file, SheetLayout.of(file, GRADE, Map.of(), PLAIN), 0, new Progress(new PrintWriter(said)));
+        new CheckedSheet(
+                file, SheetLayout.of(file, GRADE, Map.of(), PLAIN), 0, new Progress(new PrintWriter(said)), null);
         assertThat(said.toString()).contains("first on line 3: mark: 8.1235 becomes 8.124");
     }
 
@@ -340,7 +341,8 @@ class SheetTest {
                         file,
                         SheetLayout.of(file, table, Map.of(), options),
                         0,
-                        new Progress(new PrintWriter(Writer.nullWriter())))
+                        new Progress(new PrintWriter(Writer.nullWriter())),
+                        null)
                 .forEach((_, cells) -> rows.add(List.copyOf(new TreeMap<>(cells).values())));
         return rows;
     }
