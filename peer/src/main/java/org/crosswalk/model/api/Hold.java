@@ -11,7 +11,8 @@ public record Hold(String transaction, String reason, String message, Table tabl
         String origin = transaction.substring(0, transaction.indexOf(':'));
         return switch (reason) {
             case "foreign_key" ->
-                "the row that is referred to is entered here or arrives, or no row refers to it any more";
+                "the row that is referred to is entered here or arrives, or the reference is corrected."
+                        + " Keep the row that refers to it: its delete would reach other peers too";
             case "unique" -> "one of the two rows is given another value or deleted, here or where it was entered";
             case "not_null" -> origin + " enters the missing value or deletes the row, or the column allows NULL here";
             case "check" -> origin + " corrects the value or deletes the row, or the CHECK is changed here";

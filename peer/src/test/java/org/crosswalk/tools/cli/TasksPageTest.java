@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TasksPageTest {
     private static final Pattern COMMAND_AND_OUTPUT =
             Pattern.compile("(?m)^\\$ crosswalk (.*)\\n((?:(?!\\$ |```).*\\n)*)");
+    private static final Pattern MAPPING = Pattern.compile("(?m)^mapping .*\\n.*\\n");
     private static final Pattern WORD = Pattern.compile("\"[^\"]*\"|\\S+");
     private static final Pattern TRANSACTION = Pattern.compile("[a-z]+:\\d{10,}");
 
@@ -54,6 +55,9 @@ class TasksPageTest {
                 .replace("$DATA", site.data().toString());
         List<MatchResult> steps = COMMAND_AND_OUTPUT.matcher(page).results().toList();
         assertThat(steps).hasSizeGreaterThan(20);
+        assertThat(Files.readString(Path.of("../scenarios/1-a-former-visitor-keeps-the-hosts-grade.scenario")))
+                .as("the scenario that plays the page's mappings")
+                .contains(all(MAPPING, page));
 
         for (MatchResult step : steps) {
             String command = step.group(1);
