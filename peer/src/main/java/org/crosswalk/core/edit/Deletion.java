@@ -35,7 +35,9 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
                                     || draft.released.contains(id)
                                     || hasItsIdFromOthersToo(row, id)))
                     && !(travels && hasHiddenChild(draft.rel, part.key()));
-            if (part.takesEdits() && !staysNamed) {
+            if ((part.takesEdits()
+                            || (draft.hasDeparted && part.equals(row.parts().getFirst())))
+                    && !staysNamed) {
                 // A move has not seen all that was typed until its row got the key that it leaves.
                 Tau saw = draft.isDeleted || draft.rel.isParent
                         ? Tau.max(latest, part.life().since())

@@ -237,7 +237,11 @@ public final class Editor implements VisibleRows {
         }
         Tables shown = visibility.tables();
         return sheet.drafts().stream()
-                .filter(draft -> draft.isNamed && !draft.isDeleted && !draft.isHeld && !isSeen(draft, shown))
+                .filter(draft -> draft.isNamed
+                        && !draft.isDeleted
+                        && !draft.isHeld
+                        && !draft.hasDeparted
+                        && !isSeen(draft, shown))
                 .findFirst()
                 .map(draft -> wouldNotShow(draft.rel, draft.key()))
                 .orElse(null);

@@ -91,6 +91,9 @@ public record Attachment(
                 progress.note(
                         "Set max_slot_wal_keep_size, or PostgreSQL's log grows without end while attach is stopped.");
             }
+            if (!reporter.hasStarted()) {
+                RowsInDoubt.haveLookedAtAgain(session);
+            }
             try (Slot slot = new Slot(connections, installation, marker)) {
                 reporter.start(session);
                 Outbox outbox = new Outbox(session, installation);

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -32,9 +33,12 @@ final class Capture implements Lane {
     private final Outbox outbox;
     private final PeerRows peer;
     private final Set<Consent> consents;
+    private final RowsInDoubt inDoubt;
     private final Map<UUID, Changes> unsent = new LinkedHashMap<>();
 
-    Capture(Outbox outbox, Session marker, Slot slot, PeerRows peer, Set<Consent> consents) {
+    Capture(Outbox outbox, Session marker, Slot slot, PeerRows peer, Set<Consent> consents)
+            throws SQLException, IOException {
+        inDoubt = new RowsInDoubt(outbox.session(), outbox.installation());
         this.consents = consents;
         this.peer = peer;
         this.session = outbox.session();
@@ -42,6 +46,10 @@ final class Capture implements Lane {
         this.marker = marker;
         this.slot = slot;
         this.outbox = outbox;
+    }
+
+    RowsInDoubt inDoubt() {
+        return inDoubt;
     }
 
     /** Goes on in the log if that has all commits since the base. Otherwise it takes the differences between the tables and the base. */
@@ -113,12 +121,22 @@ final class Capture implements Lane {
         outbox.doubtAll();
         session.commit();
         slot.create(session);
-        compare(source, EarlierInstallation.truncations(session, installation), reporter);
+        compare(source, new KeyTrail(Map.of()), reporter);
     }
 
     /** In the transaction that the slot has started. */
     private void compare(Outbox.Source source, KeyTrail trail, Reporter reporter)
             throws SQLException, IOException, InterruptedException {
+        List<String> truncatedBefore = session.texts("SELECT unnest(truncated) FROM crosswalk.state");
+        for (SharedTable shared : installation.tables().values()) {
+            if (inDoubt.areIn(shared)) {
+                trail.noteDoubts(shared.table().name());
+            }
+            if (truncatedBefore.contains(String.valueOf(shared.oid()))) {
+                trail.noteTruncated(shared.table().name());
+            }
+        }
+        inDoubt.clear();
         Pairing pairing = new Pairing(
                 session, shared -> shared, shared -> Pairing.inPostgres(shared, trail.wasTruncated(shared)), trail);
         Differences differences = new Differences(session, installation, pairing);
@@ -126,8 +144,10 @@ final class Capture implements Lane {
             differences.inSmallParts();
         } else if (!consents.contains(Consent.PAIR_BY_NAMES)) {
             Set<RowKey> leftToTheSteps = new HashSet<>();
-            differences.checkedBy((shared, pairs) ->
-                    new DoubtfulPairs(outbox, peer, trail, leftToTheSteps, shared, pairs).requireNone());
+            differences.checkedBy(
+                    (shared, pairs) ->
+                            new DoubtfulPairs(outbox, peer, trail, inDoubt, leftToTheSteps, shared, pairs).findAll(),
+                    inDoubt);
         }
         int parts = differences.read("Reading PostgreSQL", reporter, part -> {
             Changes whole = Changes.inTurn(part);
@@ -145,14 +165,22 @@ final class Capture implements Lane {
         outbox.setInParts(outbox.isInParts() || isInParts);
         // A table that has been rewritten or truncated meanwhile has looked empty.
         installation.requireSameShape(session);
+        Optional<String> doubts = inDoubt.conclude();
+        // The next comparison has to know of these as well.
+        String[] truncated = installation.tables().values().stream()
+                .filter(shared -> trail.wasTruncated(shared) && inDoubt.areIn(shared))
+                .map(shared -> String.valueOf(shared.oid()))
+                .toArray(String[]::new);
         session.run(
-                "UPDATE crosswalk.state SET lsn = ?, shape = ?, truncated = '{}'",
+                "UPDATE crosswalk.state SET lsn = ?, shape = ?, truncated = ?::bigint[]",
                 slot.readLsn(),
-                installation.shape().rows());
+                installation.shape().rows(),
+                truncated);
         for (SharedTable shared : installation.tables().values()) {
             session.run("ANALYZE " + shared.base());
         }
         session.commit();
+        doubts.ifPresent(reporter::note);
     }
 
     /** Takes all commits so far, in transactions of its own, for a caller that sends them next. */
@@ -224,7 +252,7 @@ final class Capture implements Lane {
                         .collect(Collectors.toSet()));
         Map<UUID, Changes> commits = new LinkedHashMap<>();
         for (Slot.Commit commit : logged) {
-            Changes changes = replay(commit.writes(), rows);
+            Changes changes = inDoubt.holdBack(commit.writes(), rows) ? Changes.NONE : replay(commit.writes(), rows);
             if (!changes.isEmpty()) {
                 commits.put(commit.id(), changes);
             }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction does, all at once: each row has one change, and no two rows have one key before it, or one key after it. */
@@ -30,13 +31,14 @@ final class Changes {
 
         static ClashException ofParent(RowChange child, RowKey parent) {
             return new ClashException(child.shared().describe(child.key()) + " refers to a key of " + parent.table()
-                    + " that has passed to another row");
+                    + " that has passed to another row, or been corrected");
         }
     }
 
     private final Map<RowKey, RowChange> byOldKey = new LinkedHashMap<>(2);
     private final Map<RowKey, RowChange> byNewKey = new LinkedHashMap<>(2);
     private @Nullable Set<RowKey> passedKeys;
+    private @Nullable Set<RowKey> newParents;
 
     private Changes() {}
 
@@ -127,6 +129,26 @@ final class Changes {
 
     boolean vacates(@Nullable RowKey key) {
         return from(key) instanceof RowChange change && !change.staysPut();
+    }
+
+    /** Whether it gives the row under this key another. */
+    boolean moves(RowKey key) {
+        return from(key) instanceof RowChange change && change.isMove();
+    }
+
+    boolean movesAnyOf(Set<RowKey> keys) {
+        return Iterables.any(
+                keys.size() <= byOldKey.size() ? keys : Sets.intersection(byOldKey.keySet(), keys), this::moves);
+    }
+
+    /** The keys that its rows refer to now, and did not before. */
+    Set<RowKey> newParents() {
+        if (newParents == null) {
+            newParents = byNewKey.values().stream()
+                    .flatMap(change -> change.newParents().stream())
+                    .collect(Collectors.toSet());
+        }
+        return newParents;
     }
 
     /** Whether a row gives up its key or a UNIQUE value. Were that dated back, others' later references would mean its successor. */

@@ -1,6 +1,6 @@
 package org.crosswalk.tools.postgres;
 
-/** What {@code attach} does only if the administrator has said so, since it may be wrong. Otherwise it stops there. */
+/** What {@code attach} does only if the administrator has said so, since it may be wrong. Otherwise it waits or stops there. */
 public enum Consent {
     /** A comparison goes by the rows' names, also where their values or ids speak against that. */
     PAIR_BY_NAMES,

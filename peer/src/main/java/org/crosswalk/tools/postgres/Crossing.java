@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction that passes those which wait to go the other way. Neither author has seen the other's edits, so each edit follows its row
- * to the key that the other has given it, and ends with a row that the other has deleted. Where both have written a cell, PostgreSQL keeps
+ * to the key that the other has given it, and never passes to a later row under that key. A new child in PostgreSQL follows its parent. Where both have written a cell, PostgreSQL keeps
  * its value until the peer has decided.
  */
 final class Crossing {
@@ -37,26 +37,38 @@ final class Crossing {
     private void pass(Passed other, boolean isCommit) {
         Changes commit = isCommit ? onward : other.changes;
         Changes arrival = isCommit ? other.changes : onward;
-        requireSameParents(commit, arrival);
-        requireSameParents(arrival, commit);
-        if (commit.touches(arrival)) {
-            requireOwnKeys(commit, arrival, isCommit);
-            Changes following = commit.map(change -> follow(change, arrival));
-            Changes yielding = arrival.map(change -> giveWay(change, commit));
-            onward = isCommit ? following : yielding;
-            passed.add(new Passed(other.lane, other.id, isCommit ? yielding : following));
+        if (!arrival.passedKeys().isEmpty()) {
+            commit.requireNoNewChildOf(key -> arrival.passedKeys().contains(key) && !arrival.moves(key));
         }
-    }
-
-    private static void requireSameParents(Changes children, Changes parents) {
-        if (!parents.passedKeys().isEmpty()) {
-            children.requireNoNewChildOf(parents.passedKeys()::contains);
+        if (!commit.passedKeys().isEmpty()) {
+            arrival.requireNoNewChildOf(commit.passedKeys()::contains);
+        }
+        if (commit.touches(arrival) || arrival.movesAnyOf(commit.newParents())) {
+            MovedParents parents = new MovedParents(
+                    commit,
+                    key -> arrival.from(key) instanceof RowChange move && move.newKey() instanceof RowKey now
+                            ? now
+                            : key);
+            requireOwnKeys(commit, parents, arrival, isCommit);
+            Changes following = commit.map(change ->
+                    follow(change, parents, arrival, isCommit || !(other.lane instanceof RefusedTransactions)));
+            List<RowChange> yielding = arrival.map(change -> giveWay(change, commit, parents, following))
+                    .list();
+            // The arrival takes the new children along in PostgreSQL, as its cascade would have.
+            commit.list().stream()
+                    .filter(own -> arrival.from(own.oldKey()) == null)
+                    .map(own -> own.with(own.after(), parents.in(own, own.after())))
+                    .filter(cascade -> !cascade.isEmpty())
+                    .forEach(yielding::add);
+            onward = isCommit ? following : Changes.of(yielding);
+            passed.add(new Passed(other.lane, other.id, isCommit ? Changes.of(yielding) : following));
         }
     }
 
     /** Only the peer can make one row of two inserts. */
-    private static void requireOwnKeys(Changes commit, Changes arrival, boolean mayMerge) {
-        for (RowChange own : commit.list()) {
+    private static void requireOwnKeys(Changes commit, MovedParents parents, Changes arrival, boolean mayMerge) {
+        for (RowChange typed : commit.list()) {
+            RowChange own = typed.with(typed.before(), parents.in(typed, typed.after()));
             if (own.newKey() instanceof RowKey key
                     && !own.staysPut()
                     && arrival.to(key) instanceof RowChange other
@@ -67,22 +79,39 @@ final class Crossing {
         }
     }
 
-    private @Nullable RowChange follow(RowChange own, Changes arrival) {
-        if (!(arrival.from(own.oldKey()) instanceof RowChange other)) {
-            return own;
+    /** @param mayOutliveItsRow false for a held one, which nobody could correct once the row has left PostgreSQL */
+    private @Nullable RowChange follow(RowChange own, MovedParents parents, Changes arrival, boolean mayOutliveItsRow) {
+        if (arrival.from(own.oldKey()) == null && arrival.fills(own.oldKey())) {
+            orphans.add(own);
+            return null;
+        }
+        // Only the peer can tell a deleted row from one whose visit has ended, and whose corrections still go home.
+        if (!(arrival.from(own.oldKey()) instanceof RowChange other)
+                || (mayOutliveItsRow && other.after() == null && !arrival.fills(own.oldKey()) && onlySetsValues(own))) {
+            return own.with(own.before(), parents.in(own, own.after()));
         }
         if (other.newKey() instanceof RowKey key) {
-            return own.from(key);
+            RowChange moved = own.from(key);
+            return moved.with(moved.before(), parents.in(own, moved.after()));
         }
         orphans.add(own);
         return null;
     }
 
-    private static @Nullable RowChange giveWay(RowChange arriving, Changes commit) {
+    private static boolean onlySetsValues(RowChange change) {
+        return change.staysPut()
+                && !change.isEmpty()
+                && !change.freesAName()
+                && change.newParents().isEmpty()
+                && Edits.unfitValue(change).isEmpty();
+    }
+
+    private static @Nullable RowChange giveWay(
+            RowChange arriving, Changes commit, MovedParents parents, Changes following) {
         if (!(commit.from(arriving.oldKey()) instanceof RowChange own)) {
-            return arriving.before() == null && commit.fills(arriving.newKey()) ? null : arriving;
+            return arriving.before() == null && following.fills(arriving.newKey()) ? null : arriving;
         }
-        return arriving.with(own.appliedTo(arriving.before()), own.appliedTo(arriving.after()));
+        return arriving.with(own.appliedTo(arriving.before()), parents.in(own, own.appliedTo(arriving.after())));
     }
 
     boolean hasMetOthers() {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that lead from the bases to some relations. They are one part if a transaction of the peer's can have that many, and
@@ -25,7 +26,7 @@ final class Differences {
 
     interface Check {
         /** @param pairs see {@link Pairing#pairs} */
-        void require(SharedTable shared, String pairs) throws SQLException, IOException;
+        void look(SharedTable shared, String pairs) throws SQLException, IOException;
     }
 
     /** A reference to a table that comes later, or to its own, is set when all rows are there. */
@@ -45,6 +46,11 @@ final class Differences {
     private final int rowsOfAPart;
 
     private Check check = (_, _) -> {};
+    private @Nullable RowsInDoubt inDoubt;
+
+    /** It only looks for the rows that depend on those in doubt. */
+    private boolean isScouting;
+
     private double room;
     private long done;
     private int parts;
@@ -63,9 +69,10 @@ final class Differences {
         room = rowsOfAPart - 1;
     }
 
-    /** All tables are checked before any part is read. */
-    void checkedBy(Check ofPairs) {
+    /** All tables are checked before any part is read. What has to do with the rows that the check doubts is in no part. */
+    void checkedBy(Check ofPairs, RowsInDoubt doubted) {
         check = ofPairs;
+        inDoubt = doubted;
     }
 
     /** Whether the part that is being read may not be the only one. */
@@ -79,7 +86,7 @@ final class Differences {
         long count = 0;
         for (SharedTable shared : tables) {
             if (pairing.pairs(shared) instanceof String relation) {
-                check.require(shared, relation);
+                check.look(shared, relation);
                 pairs.put(shared, relation);
                 count += Long.parseLong(
                         session.texts("SELECT count(*) FROM " + relation + " p").getFirst());
@@ -89,6 +96,23 @@ final class Differences {
 
         long total = count;
         Runnable progress = () -> reporter.progress(activity, done, total);
+        isScouting = true;
+        for (int known = 0; inDoubt != null && inDoubt.size() > known; ) {
+            known = inDoubt.size();
+            readPasses(pairs, reporter::noteMove, reader);
+        }
+        isScouting = false;
+        done = 0;
+        readPasses(pairs, progress, reader);
+        if (!waiting.isEmpty()) {
+            reader.read(waiting);
+            parts++;
+        }
+        return parts;
+    }
+
+    private void readPasses(SequencedMap<SharedTable, String> pairs, Runnable progress, Reader reader)
+            throws SQLException, IOException, InterruptedException {
         for (List<Pass> passes : List.of(
                 List.of(Pass.DELETES),
                 List.of(Pass.CHAINS_OF_MOVES, Pass.MOVES, Pass.ROWS),
@@ -99,11 +123,6 @@ final class Differences {
                 }
             }
         }
-        if (!waiting.isEmpty()) {
-            reader.read(waiting);
-            parts++;
-        }
-        return parts;
     }
 
     private static String query(Pass pass, SharedTable shared, String pairs) {
@@ -177,7 +196,12 @@ final class Differences {
     }
 
     private void add(List<RowChange> piece, Reader reader) throws SQLException, IOException, InterruptedException {
-        if (!piece.stream().allMatch(RowChange::isEmpty)) {
+        boolean isChange = !piece.stream().allMatch(RowChange::isEmpty);
+        if (isChange && inDoubt != null && inDoubt.takeIn(piece)) {
+            if (!isScouting) {
+                inDoubt.leaveOut(Changes.of(piece));
+            }
+        } else if (isChange && !isScouting) {
             waiting.add(Changes.of(piece));
             piece.forEach(
                     change -> room -= Math.max(RowChange.weight(change.before()), RowChange.weight(change.after())));

@@ -20,13 +20,13 @@ import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a comparison in which the rows of a table speak against their names. A corrected name leaves the same table as a delete and an
+ * Finds the rows of a comparison that speak against their names. A corrected name leaves the same table as a delete and an
  * insert do, and a wrong guess would take other campuses' edits from a person, or put them on another.
  */
 final class DoubtfulPairs {
     /** The pairs that no log has made, in which a row may also lack its partner. The sign is some of their other values. */
     private static final String PAIRS = """
-            WITH p AS MATERIALIZED (SELECT %1$s, v%2$d IS NOT NULL AS has_old, t%2$d IS NOT NULL AS has_new,
+            WITH p AS MATERIALIZED (SELECT %1$s, %3$s, v%2$d IS NOT NULL AS has_old, t%2$d IS NOT NULL AS has_new,
               ROW(%1$s)::text AS old_key, ROW(%3$s)::text AS new_key, ROW(%4$s)::text AS old_name, ROW(%5$s)::text AS new_name,
               ROW(%6$s)::text AS old_sign, ROW(%7$s)::text AS new_sign, array_to_string(ARRAY[%8$s]::text[], '') <> '' AS had_text,
               ARRAY[%10$s]::text[] AS old_values, ARRAY[%11$s]::text[] AS new_values
@@ -35,15 +35,15 @@ final class DoubtfulPairs {
 
     /** Values stand for a person only if no other row had just those, and a text is among them. */
     private static final String VALUES_UNDER_ANOTHER_NAME = """
-            SELECT a.*, format('has values of %%s under %%s', a.old_name, b.name) AS doubt FROM p a
-              JOIN (SELECT new_sign, min(new_name) AS name FROM p WHERE has_new GROUP BY 1 HAVING count(*) = 1) b ON b.new_sign = a.old_sign
-            WHERE a.had_text AND a.old_name <> b.name AND NOT (a.has_new AND a.new_sign = a.old_sign)
+            SELECT a.*, b.*, format('has values of %%s under %%s', a.old_name, b.new_name) AS doubt FROM p a
+              JOIN (SELECT *, count(*) OVER (PARTITION BY new_sign) AS alike FROM p WHERE has_new) b ON b.new_sign = a.old_sign AND alike = 1
+            WHERE a.had_text AND a.old_name <> b.new_name AND NOT (a.has_new AND a.new_sign = a.old_sign)
               AND NOT EXISTS (SELECT FROM (SELECT ROW(%s)::text AS sign FROM %s GROUP BY 1 HAVING count(*) > 1) r WHERE sign = a.old_sign)
             ORDER BY a.old_name""";
 
     /** After a reload that no log tells of, the row with her name has more of her values than the one with her id. */
     private static final String ID_UNDER_A_NEW_NAME = """
-            SELECT a.*, format('has the id of %s under %s', a.old_name, b.new_name) AS doubt FROM p a JOIN p b ON b.new_key = a.old_key
+            SELECT a.*, b.*, format('has the id of %s under %s', a.old_name, b.new_name) AS doubt FROM p a JOIN p b ON b.new_key = a.old_key
             WHERE a.has_old AND NOT b.has_old AND a.old_name <> b.new_name
               AND NOT (a.has_new AND (a.new_sign = a.old_sign OR (SELECT count(*) FILTER (WHERE old = by_name) > count(*) FILTER (WHERE old = by_id)
                 FROM unnest(a.old_values, a.new_values, b.new_values) u (old, by_name, by_id))))
@@ -79,25 +79,32 @@ final class DoubtfulPairs {
     /** Its rows have ids beside their names, and nothing is known to have given those anew. */
     private final boolean keepsItsIds;
 
+    /** The same, and no log is missing that could have told of a reload. So it has only been copied, or taken out of the log for a while. */
+    private final boolean idsSettle;
+
     /** False if only ALTER COLUMN has changed its keys, and the log has no delete. */
     private final boolean mayHaveLostRows;
 
     private final boolean lacksTheLog;
 
     private @Nullable SetMultimap<RowKey, String> ownTransactions;
-    private @Nullable String firstDoubt;
-    private final Set<RowKey> doubted = new HashSet<>();
+    private final RowsInDoubt inDoubt;
+
+    /** Those of the rest that may tell one person from another. A grade or a number of credits does not. */
+    private final List<Integer> telling;
 
     /** @param pairs see {@link Pairing#pairs} */
     DoubtfulPairs(
             Outbox outbox,
             PeerRows peer,
             KeyTrail trail,
+            RowsInDoubt inDoubt,
             Set<RowKey> leftToTheSteps,
             SharedTable shared,
             String pairs) {
         this.leftToTheSteps = leftToTheSteps;
         this.outbox = outbox;
+        this.inDoubt = inDoubt;
         this.peer = peer;
         this.shared = shared;
         this.pairs = pairs;
@@ -117,16 +124,21 @@ final class DoubtfulPairs {
                 .filter(i -> hasANameOfItsOwn
                         && shared.table().columns().get(i).type().kind() == Type.Kind.TEXT)
                 .toList();
+        telling = rest.stream()
+                .filter(i -> texts.contains(i)
+                        || shared.table().columns().get(i).type().kind() == Type.Kind.DATE)
+                .toList();
         KeyTrail.Certainty certainty = trail.certainty(shared.table().name());
         keepsItsIds = naming.isDrawn()
                 && !naming.names().isEmpty()
                 && !trail.wasTruncated(shared)
                 && certainty == KeyTrail.Certainty.NONE;
+        idsSettle = keepsItsIds && trail.isWhole(shared);
         lacksTheLog = certainty == KeyTrail.Certainty.NONE;
         mayHaveLostRows = lacksTheLog || certainty.followsKeys();
     }
 
-    void requireNone() throws SQLException, IOException {
+    void findAll() throws SQLException, IOException {
         for (int text : texts) {
             findValuesUnderAnotherName(List.of(text));
         }
@@ -138,12 +150,6 @@ final class DoubtfulPairs {
         }
         if (mayHaveLostRows) {
             findReplaced();
-        }
-        if (firstDoubt != null) {
-            throw new IllegalArgumentException("""
-                    %s %s; rows in doubt: %d. No log says which row is which, so nothing of this has been sent. \
-                    Put those rows back as %s has them, start attach, and then make the change again. \
-                    If no key or UNIQUE value has been corrected or given to another row, run attach once with --pair-by-names instead""".formatted(shared.name(), firstDoubt, doubted.size(), shared.base()));
         }
     }
 
@@ -166,21 +172,29 @@ final class DoubtfulPairs {
                 each(sign, i -> "t" + i + "::text"));
         try (ResultSet rows = session.withoutNestedLoops(() -> session.open(all + query))) {
             while (rows.next()) {
-                List<Value> key = new ArrayList<>();
-                for (int column : shared.key()) {
-                    key.add(shared.value(column, rows.getString(key.size() + 1)));
+                int ofTheOther = rows.findColumn("new_values") + shared.key().size();
+                if (doubt(keyAt(rows, 0), rows.getString("doubt"))) {
+                    inDoubt.add(keyAt(rows, ofTheOther));
                 }
-                doubt(new RowKey(shared.table().name(), key), rows.getString("doubt"));
             }
         }
     }
 
+    private RowKey keyAt(ResultSet row, int offset) throws SQLException {
+        List<Value> key = new ArrayList<>();
+        for (int column : shared.key()) {
+            key.add(shared.value(column, row.getString(offset + key.size() + 1)));
+        }
+        return new RowKey(shared.table().name(), key);
+    }
+
     /**
-     * Unless the log has paired it, a row with any other value may be somebody else: a newcomer can share a text with the row whose number he
+     * Unless the log has paired it, a row with any other text or date may be somebody else: a newcomer can share a text with the row whose number he
      * gets, and a reload can give him its id. A delete and an insert mix nobody up, so they count only where the peer has something for the row
      * that the database has not seen.
      */
     private void findReplaced() throws SQLException, IOException {
+        boolean mayBeAmongTheNew = false;
         try (ResultSet rows = session.open(PERHAPS_REPLACED.formatted(
                 each(shared.all(), i -> "v" + i),
                 each(shared.all(), i -> "t" + i),
@@ -201,18 +215,32 @@ final class DoubtfulPairs {
                     if (!Collections.disjoint(
                             leftToTheSteps, pair.with(null, pair.before()).newParents())) {
                         leftToTheSteps.add(pair.key());
-                    } else if (pair.isUpdate() || unseen.contains(pair.key())) {
+                    } else if (pair.isUpdate() ? mayBeAnother(pair) : unseen.contains(pair.key())) {
                         List<Value> itsName = SharedTable.pick(Objects.requireNonNull(pair.before()), name);
                         String row = shared.table().describe(name, itsName);
-                        doubt(
+                        boolean isDoubted = doubt(
                                 pair.key(),
                                 pair.after() == null
                                         ? "has new rows, and lacks " + row + ", which has been edited elsewhere"
                                         : "has other values for " + row + ", which may be somebody else now");
+                        mayBeAmongTheNew |= isDoubted && pair.after() == null;
                     }
                 }
             }
         }
+        if (mayBeAmongTheNew) {
+            session.read(
+                    "SELECT %s FROM %s p WHERE v%d IS NULL"
+                            .formatted(
+                                    each(shared.key(), i -> "t" + i),
+                                    pairs,
+                                    shared.key().getFirst()),
+                    row -> inDoubt.add(keyAt(row, 0)));
+        }
+    }
+
+    private boolean mayBeAnother(RowChange pair) {
+        return !Collections.disjoint(pair.changedColumns(), telling) && !(idsSettle && pair.staysPut());
     }
 
     /** Those for which the peer has other values or other children than the bases. */
@@ -241,12 +269,14 @@ final class DoubtfulPairs {
                 .toList();
     }
 
-    private void doubt(RowKey key, String words) throws SQLException, IOException {
+    /** Tells whether it is left in doubt. */
+    private boolean doubt(RowKey key, String words) throws SQLException, IOException {
         if (hasForgottenChanges(key)) {
             leftToTheSteps.add(key);
-        } else if (doubted.add(key) && firstDoubt == null) {
-            firstDoubt = words;
+            return false;
         }
+        inDoubt.doubt(key, shared.name() + " " + words);
+        return true;
     }
 
     /** Then the database is a restored one, and the peer's steps tell what has become of the row. */

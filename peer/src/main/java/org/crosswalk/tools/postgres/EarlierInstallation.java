@@ -2,7 +2,6 @@ package org.crosswalk.tools.postgres;
 
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
-import com.google.common.collect.Maps;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,16 +34,6 @@ final class EarlierInstallation {
                         .map(shared -> shared.base() + shared.names(shared.all()))
                         .collect(Collectors.joining()),
                 tables.stream().map(SharedTable::name).toArray(String[]::new));
-    }
-
-    /** Format 12 noted the truncated tables before it dropped the log, and may have been stopped in the comparison. */
-    static KeyTrail truncations(Session session, Installation installation) throws SQLException {
-        List<String> oids = session.texts("SELECT unnest(truncated) FROM crosswalk.state");
-        KeyTrail trail = new KeyTrail(Map.of());
-        Maps.filterValues(installation.tables(), shared -> oids.contains(String.valueOf(shared.oid())))
-                .keySet()
-                .forEach(trail::noteTruncated);
-        return trail;
     }
 
     /** Format 11 stored a change for each key, and noted where a row had come from another. */

@@ -274,15 +274,17 @@ final class Edits {
 
     /** Such as NaN, which no edit can have. */
     Optional<String> unfitValue() {
-        for (RowChange change : changes) {
-            List<Value> row = Objects.requireNonNullElse(change.after(), List.of());
-            Table table = change.shared().table();
-            for (int i = 0; i < row.size(); i++) {
-                if (isUnfit(table, i, row)
-                        && (!change.isUpdate() || change.changedColumns().contains(i))) {
-                    return Optional.of(table.name() + "."
-                            + table.columns().get(i).name() + " cannot be " + Values.text(row.get(i)));
-                }
+        return changes.stream().flatMap(change -> unfitValue(change).stream()).findFirst();
+    }
+
+    static Optional<String> unfitValue(RowChange change) {
+        List<Value> row = Objects.requireNonNullElse(change.after(), List.of());
+        Table table = change.shared().table();
+        for (int i = 0; i < row.size(); i++) {
+            if (isUnfit(table, i, row)
+                    && (!change.isUpdate() || change.changedColumns().contains(i))) {
+                return Optional.of(
+                        table.name() + "." + table.columns().get(i).name() + " cannot be " + Values.text(row.get(i)));
             }
         }
         return Optional.empty();

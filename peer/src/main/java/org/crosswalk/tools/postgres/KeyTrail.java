@@ -35,6 +35,10 @@ final class KeyTrail {
 
     private final Map<String, Certainty> certainties;
     private final Set<String> truncated = new HashSet<>();
+
+    /** The tables of which the log has all truncations since their rows were last known. */
+    private final Set<String> whole;
+
     private final SetMultimap<String, List<Value>> vacated = HashMultimap.create();
 
     /** By their keys now, those that the moved rows had at first. */
@@ -43,6 +47,7 @@ final class KeyTrail {
     /** @param certainties by the peer's names of the tables */
     KeyTrail(Map<String, Certainty> certainties) {
         this.certainties = new HashMap<>(certainties);
+        whole = new HashSet<>(certainties.keySet());
     }
 
     /** @param next null if the row is deleted */
@@ -88,6 +93,16 @@ final class KeyTrail {
             vacated.removeAll(table);
             firstKeys.keySet().removeIf(key -> key.table().equals(table));
         }
+    }
+
+    /** For a table with rows that an earlier comparison has left in doubt. */
+    void noteDoubts(String table) {
+        whole.remove(table);
+        noteUnknown(table);
+    }
+
+    boolean isWhole(SharedTable shared) {
+        return whole.contains(shared.table().name());
     }
 
     boolean wasTruncated(SharedTable shared) {

@@ -3,6 +3,7 @@ package org.crosswalk.tools.postgres;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -38,6 +39,7 @@ final class PeerWriter {
     private final List<Lane> arrivals;
     private final PastMoves pastMoves;
     private final LaterRows laterRows;
+    private final UnseenMoves unseenMoves;
     private final Namesakes namesakes;
     private final LateCommits lateCommits;
     private boolean isInParts;
@@ -57,6 +59,7 @@ final class PeerWriter {
         this.feed = feed;
         this.arrivals = arrivals;
         pastMoves = new PastMoves(new PeerRows(remote));
+        unseenMoves = new UnseenMoves(outbox, new PeerRows(remote));
         namesakes = new Namesakes(outbox.session(), outbox.installation(), new PeerRows(remote));
         lateCommits = new LateCommits(outbox.session(), outbox.installation(), new PeerRows(remote));
         laterRows = new LaterRows(outbox.session(), outbox.installation(), new PeerRows(remote));
@@ -134,8 +137,13 @@ final class PeerWriter {
             throws SQLException, IOException, InterruptedException {
         CommitRun run = new CommitRun(remote, outbox, feed, arrivals, isInParts);
         SequencedMap<Outbox.Batch, Changes> plain = new LinkedHashMap<>();
+        if (!feed.isOpen() && !commits.isEmpty()) {
+            unseenMoves.catchUp();
+        }
         for (var commit : commits.entrySet()) {
-            if (!feed.isOpen() && !laterRows.in(commit.getValue()).isEmpty()) {
+            if (!feed.isOpen()
+                    && (unseenMoves.concern(commit.getValue())
+                            || !laterRows.in(commit.getValue()).isEmpty())) {
                 break;
             }
             plain.put(commit.getKey(), commit.getValue());
@@ -284,26 +292,39 @@ final class PeerWriter {
         }
     }
 
-    /** @param newKeys those that have been found for its rows. It looks for them if another row has one of its keys */
+    /** @param newKeys those that have been found for its rows. It looks for more if another row has one of its keys */
     private Changes withoutTheStream(
             Changes commit, Map<RowKey, RowKey> newKeys, Map<RowKey, List<Value>> followed, List<RowChange> orphans)
-            throws IOException {
+            throws SQLException, IOException {
+        unseenMoves.catchUp();
         Set<RowKey> later = laterRows.in(commit);
+        later.removeIf(key -> !unseenMoves.keyNow(key).equals(key));
+        List<RowChange> known =
+                commit.list().stream().filter(change -> change.before() != null).toList();
         if (!later.isEmpty() && newKeys.isEmpty()) {
-            newKeys.putAll(newKeysOf(
-                    commit.list().stream()
-                            .filter(change -> change.before() != null)
-                            .toList(),
-                    commit,
-                    followed));
+            newKeys.putAll(newKeysOf(known, commit, followed));
         }
+        Map<RowKey, RowKey> moved = Maps.filterEntries(
+                Maps.toMap(Lists.transform(known, RowChange::key), unseenMoves::keyNow),
+                row -> !row.getKey().equals(row.getValue()));
+        newKeys.putAll(moved);
+        followed.putAll(new PeerRows(remote).find(moved.values()));
+        MovedParents parents = new MovedParents(commit, key -> newKeys.getOrDefault(key, unseenMoves.keyNow(key)));
         return commit.map(change -> {
-            if ((later.contains(change.oldKey()) && !newKeys.containsKey(change.oldKey()))
-                    || change.newParents().stream().anyMatch(key -> later.contains(key) && !commit.fills(key))) {
+            if ((change.oldKey() instanceof RowKey old
+                            && (unseenMoves.isReplaced(old) || (later.contains(old) && !newKeys.containsKey(old))))
+                    || change.newParents().stream()
+                            .anyMatch(key ->
+                                    (later.contains(key) || unseenMoves.isReplaced(key)) && !commit.fills(key))) {
                 orphans.add(change);
                 return null;
             }
-            return newKeys.get(change.oldKey()) instanceof RowKey key ? change.from(key) : change;
+            RowChange there = newKeys.get(change.oldKey()) instanceof RowKey key ? change.from(key) : change;
+            RowChange sent = there.with(there.before(), parents.in(change, there.after()));
+            if (sent.before() == null && unseenMoves.isTaken(sent.key()) && !moved.containsValue(sent.key())) {
+                throw Changes.ClashException.ofKey(sent.shared(), sent.key());
+            }
+            return sent;
         });
     }
 

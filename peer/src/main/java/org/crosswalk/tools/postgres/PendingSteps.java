@@ -136,11 +136,16 @@ final class PendingSteps {
      * @param orphans gets the changes whose rows are gone and have left their keys to others
      */
     Changes translate(Changes commit, List<RowChange> orphans) {
-        commit.requireNoNewChildOf(this::isAnothers);
+        // A new child of a row that has moved waits for that arrival, whose Crossing takes it along at both sides.
+        commit.requireNoNewChildOf(key -> isAnothers(key)
+                || (lifeOf(key) instanceof PeerLives.Life parent
+                        && !parent.key.equals(key)
+                        && lives.at(parent.key, HEAD) == parent));
         return commit.map(change -> {
             if (change.oldKey() instanceof RowKey key) {
                 RowKey there = lifeOf(key) instanceof PeerLives.Life life ? life.key : key;
-                if (lives.at(there, HEAD) instanceof PeerLives.Life holder && holder != lifeOf(key)) {
+                if (lives.at(there, HEAD) instanceof PeerLives.Life holder
+                        && (holder != lifeOf(key) || (holder.isNew && sent.at(key) == null))) {
                     orphans.add(change);
                     return null;
                 }

@@ -134,13 +134,16 @@ record RowChange(
 
     /** The primary keys that the row refers to now, and did not before. */
     List<RowKey> newParents() {
-        List<RowKey> parents = new ArrayList<>();
-        for (Table.ForeignKey reference : shared.naming().references()) {
-            if (after != null && (before == null || !SharedTable.agree(before, after, reference.columns()))) {
-                parents.add(new RowKey(reference.parent(), SharedTable.pick(after, reference.columns())));
-            }
-        }
-        return parents;
+        return newReferences().stream()
+                .map(reference -> RowKey.ofParent(reference, Objects.requireNonNull(after)))
+                .toList();
+    }
+
+    List<Table.ForeignKey> newReferences() {
+        return shared.naming().references().stream()
+                .filter(reference ->
+                        after != null && (before == null || !SharedTable.agree(before, after, reference.columns())))
+                .toList();
     }
 
     /** An update sets only the cells that it changes, and brings no row back. */

@@ -4,10 +4,15 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 
 /** A row's table, by the peer's name for it, and its primary key. */
 record RowKey(String table, List<Value> values) {
+    static RowKey ofParent(Table.ForeignKey reference, List<Value> child) {
+        return new RowKey(reference.parent(), SharedTable.pick(child, reference.columns()));
+    }
+
     boolean isReal() {
         return values.stream().allMatch(Value::isReal);
     }

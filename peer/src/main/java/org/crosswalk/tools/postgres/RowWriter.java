@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.crosswalk.host.client.RemoteTables;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +89,9 @@ final class RowWriter implements RefusedTransactions.Side {
         Set<RowKey> locked = new HashSet<>();
         while (true) {
             Crossing crossing = Crossing.ofArrival(arrival, List.of(heldCommits, capture));
+            if (capture.inDoubt().concern(crossing.onward().list())) {
+                return Optional.of(RowsInDoubt.WAITS);
+            }
             if (!locked.addAll(crossing.onward().keys())) {
                 Optional<String> refusal = attempt(() -> write(crossing.onward(), isCompared));
                 if (refusal.isEmpty()) {
@@ -95,7 +100,7 @@ final class RowWriter implements RefusedTransactions.Side {
                 }
                 return refusal;
             }
-            Optional<String> refusal = attempt(() -> lock(crossing.onward().keys()));
+            Optional<String> refusal = attempt(() -> lock(crossing.onward()));
             if (refusal.isPresent()) {
                 return refusal;
             }
@@ -111,14 +116,21 @@ final class RowWriter implements RefusedTransactions.Side {
         }
     }
 
+    /** A row that gives up its key must get no child from now on, since that would pass to the key's next owner. */
+    private void lock(Changes arrival) throws SQLException {
+        Predicate<RowKey> leaves = key -> arrival.from(key) instanceof RowChange change && change.freesAName();
+        lock(Sets.filter(arrival.keys(), leaves::test), "UPDATE");
+        lock(Sets.filter(arrival.keys(), leaves.negate()::test), "NO KEY UPDATE");
+    }
+
     /** The lock of a table keeps out new rules and columns too. */
-    private void lock(Set<RowKey> keys) throws SQLException {
+    private void lock(Set<RowKey> keys, String mode) throws SQLException {
         for (var some : RowKey.byTable(keys).entrySet()) {
             SharedTable shared = installation.table(some.getKey());
             session.runFor(
                     some.getValue(),
-                    "LOCK %1$s IN ROW EXCLUSIVE MODE; SELECT FROM %1$s t JOIN %2$s ON %3$s FOR NO KEY UPDATE OF t"
-                            .formatted(shared.name(), shared.given(shared.key()), shared.sameKey()));
+                    "LOCK %1$s IN ROW EXCLUSIVE MODE; SELECT FROM %1$s t JOIN %2$s ON %3$s FOR %4$s OF t"
+                            .formatted(shared.name(), shared.given(shared.key()), shared.sameKey(), mode));
         }
     }
 

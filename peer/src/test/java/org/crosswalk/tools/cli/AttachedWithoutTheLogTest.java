@@ -18,7 +18,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
 
     @ParameterizedTest
     @ValueSource(strings = {"guest", "student"})
-    void aNumberThatPassesOnStopsAttachUntilThatIsRepeatedWithTheLog(String name) throws Exception {
+    void aNumberThatPassesOnWaitsUntilThatIsRepeatedWithTheLog(String name) throws Exception {
         table = name;
         attachAfter(LOSE_THE_LOG + "UPDATE # SET number = 'S7'; INSERT INTO # (number, name) VALUES ('S1', 'Bob')");
 
@@ -77,10 +77,10 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
                 "TRUNCATE # RESTART IDENTITY CASCADE; INSERT INTO # (number, name) VALUES ('S2', 'Cy'), ('S1', 'Bob')",
                 "DELETE FROM #; SELECT setval('#_id_seq', 1, false); INSERT INTO # (number, name) VALUES ('S2', 'Cy'), ('S1', 'Bob')"
             })
-    void aNewcomerStopsAttachWhateverHisId(String statements) throws Exception {
+    void aNewcomerWaitsWhateverHisId(String statements) throws Exception {
         attachBesideCyAfter(statements);
 
-        awaitEnd(OTHER_VALUES);
+        awaitDoubt(OTHER_VALUES);
         assertThat(registry.rows("south", people())).contains("S1,Ann,remark");
     }
 
@@ -151,7 +151,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
         editAtSouth = "INSERT INTO visit (guest, term) VALUES ('S1', 1)";
         attachAfter(LOSE_THE_LOG + "DELETE FROM #; INSERT INTO # (number, name) VALUES ('S1', 'Bob')");
 
-        awaitEnd(OTHER_VALUES);
+        awaitDoubt(OTHER_VALUES);
         assertThat(registry.rows("south", "SELECT g.name FROM guest g JOIN visit ON guest = number"))
                 .containsExactly("Ann");
     }
@@ -159,7 +159,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     @Test
     void theAdministratorMaySayThatItWasACorrection() throws Exception {
         attachAfter(LOSE_THE_LOG + "UPDATE # SET name = 'Anne'");
-        awaitEnd("--pair-by-names");
+        awaitDoubt("--pair-by-names");
 
         stopAttach("north");
         consents.add(Consent.PAIR_BY_NAMES);
@@ -192,7 +192,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
         north(LOSE_THE_LOG + "UPDATE guest SET number = 'S7' WHERE number = 'S1'");
         attach("north");
 
-        awaitEnd(MOVED_VALUES);
+        awaitDoubt(MOVED_VALUES);
     }
 
     @Test
@@ -236,6 +236,58 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
         awaitAtBoth(people(), "S7|Anne|remark");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"guest", "student"})
+    void allOtherRowsGoOnBothWaysBesideOneInDoubt(String name) throws Exception {
+        table = name;
+        run("INSERT INTO # (number, name) VALUES ('S2', 'Cy')");
+        attachAfter(LOSE_THE_LOG
+                + "UPDATE # SET name = 'Anne' WHERE number = 'S1'; INSERT INTO # (number, name) VALUES ('S3', 'Di')");
+        awaitDoubt(OTHER_VALUES);
+        run("UPDATE # SET by_north = 'waits' WHERE number = 'S1'");
+        north(
+                name.equals("guest")
+                        ? "INSERT INTO visit (guest, term) VALUES ('S1', 1)"
+                        : "INSERT INTO exam (student, term) SELECT id, 1 FROM student WHERE number = 'S1'");
+        run("UPDATE # SET name = 'Dia' WHERE number = 'S3'");
+        south("UPDATE " + table + " SET by_south = 'goes' WHERE number = 'S2'");
+
+        awaitRows("north", people(), "S1|Anne|", "S2|Cy|goes", "S3|Dia|");
+        awaitAtPeer("south", people(), "S1,Ann,remark", "S2,Cy,goes", "S3,Dia,");
+        String later = "SELECT by_north, (SELECT count(*) FROM visit) + (SELECT count(*) FROM exam) FROM " + table
+                + " WHERE number = 'S1'";
+        assertThat(registry.rows("south", later)).containsExactly(",0");
+
+        stopAttach("north");
+        attach("north");
+        awaitDoubt(OTHER_VALUES);
+        stopAttach("north");
+        consents.add(Consent.PAIR_BY_NAMES);
+        attach("north");
+        awaitAtBoth(people(), "S1|Anne|remark", "S2|Cy|goes", "S3|Dia|");
+        awaitAtBoth(later, "waits|1");
+        awaitHeld(0);
+    }
+
+    @Test
+    void anotherNumberOfCreditsIsNoSignOfANewcomer() throws Exception {
+        attachAfter("TRUNCATE # CASCADE; INSERT INTO # (number, name, weight) VALUES ('S1', 'Ann', 30)");
+
+        awaitAtBoth("SELECT name, by_south FROM guest WHERE weight = 30", "Ann|remark");
+    }
+
+    @Test
+    void aTableThatIsRebuiltAndSwappedInKeepsItsRowsByTheirIds() throws Exception {
+        table = "student";
+        attachAfter("""
+          CREATE TABLE fresh (LIKE student INCLUDING ALL); INSERT INTO fresh TABLE student;
+          ALTER TABLE exam DROP CONSTRAINT exam_student_fkey, ADD FOREIGN KEY (student) REFERENCES fresh;
+          ALTER TABLE student RENAME TO former; ALTER TABLE fresh RENAME TO student; COMMIT;
+          UPDATE student SET name = 'Anne'""");
+
+        awaitAtBoth(people(), "S1|Anne|remark");
+    }
+
     /** A # in the statements stands for the table. */
     private void attachAfter(String statements) throws Exception {
         run("INSERT INTO # (number, name) VALUES ('S1', 'Ann')");
@@ -249,7 +301,7 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     }
 
     private void takeBackAndRepeat(String doubt, String back, String again) throws Exception {
-        awaitEnd(doubt);
+        awaitDoubt(doubt);
         assertThat(registry.rows("south", people())).containsExactly("S1,Ann,remark");
         stopAttach("north");
         run(back);

@@ -225,7 +225,9 @@ class RightsToReadTest extends WithClerks {
     void everyOtherDocumentedCallIsForbidden() throws Exception {
         Set<String> open = Set.of(
                 "transactions",
-                "ids", "births", "query",
+                "ids",
+                "births",
+                "query",
                 "export",
                 "changes",
                 "held",

@@ -76,4 +76,12 @@ abstract class WithLikeCampuses extends WithTwoDatabases {
         await("attach has ended", () -> !isAttached("north"));
         assertThat(said("north")).contains(words);
     }
+
+    /** Until all other rows have been exchanged. */
+    void awaitDoubt(String words) throws Exception {
+        await("attach has started", () -> said("north").contains("Attached") || !isAttached("north"));
+        assertThat(north("SELECT reason FROM crosswalk.held WHERE refused_by = 'attach'"))
+                .contains(words);
+        registry.ok("wait");
+    }
 }

@@ -15,6 +15,8 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.crosswalk.tools.postgres.Attachment;
 import org.crosswalk.tools.postgres.Consent;
@@ -40,7 +42,7 @@ abstract class WithTwoDatabases extends WithRegistry {
     /** For the next start. With so few rows in a transaction, many tests' commits need parts. */
     final Set<Consent> consents = EnumSet.of(Consent.IN_PARTS);
 
-    /** If attach asks whether a row with other values is the same, the administrator starts it again with --pair-by-names. Any other doubt ends it. */
+    /** If attach asks whether a row with other values is the same, the administrator starts it again with --pair-by-names.  Any other doubt stays. */
     boolean vouchesForChangedRows;
 
     private final Map<String, Thread> attachments = new HashMap<>();
@@ -101,7 +103,15 @@ abstract class WithTwoDatabases extends WithRegistry {
     }
 
     void startAttach(String peer, int port) {
-        StringWriter output = new StringWriter();
+        AtomicBoolean answers = new AtomicBoolean(vouchesForChangedRows);
+        StringWriter output = new StringWriter() {
+            @Override
+            public void flush() {
+                if (getBuffer().indexOf(OTHER_VALUES) >= 0 && answers.getAndSet(false)) {
+                    throw new CancellationException();
+                }
+            }
+        };
         outputs.put(peer, output);
         Function<Set<Consent>, Attachment> attachment = given -> new Attachment(
                 new Database("postgresql://admin@127.0.0.1:" + port + "/" + peer, Map.of()),
@@ -111,15 +121,12 @@ abstract class WithTwoDatabases extends WithRegistry {
                 MOST_ROWS,
                 given);
         Set<Consent> first = Set.copyOf(consents);
-        boolean answers = vouchesForChangedRows;
+
         Thread thread = Thread.ofPlatform().start(() -> {
             try {
                 try {
                     attachment.apply(first).run();
-                } catch (IllegalArgumentException doubt) {
-                    if (!answers || !String.valueOf(doubt.getMessage()).contains(OTHER_VALUES)) {
-                        throw doubt;
-                    }
+                } catch (CancellationException _) {
                     attachment
                             .apply(Sets.union(first, Set.of(Consent.PAIR_BY_NAMES)))
                             .run();

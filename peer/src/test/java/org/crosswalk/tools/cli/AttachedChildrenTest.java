@@ -1,0 +1,83 @@
+package org.crosswalk.tools.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.Statement;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Guests are keyed by their numbers. North's application writes on Ada's visits while her home gives her another number. */
+class AttachedChildrenTest extends WithLikeCampuses {
+    private static final String VISITS =
+            "SELECT g.name, term, v.by_north FROM guest g JOIN visit v ON guest = number ORDER BY 1, 2";
+    private static final String ENTER = "INSERT INTO visit (guest, term, by_north) VALUES ('S1', 2, 'new');";
+    private static final String RENUMBER = "UPDATE guest SET number = 'S3' WHERE number = 'S1'";
+    private static final String PASS = RENUMBER + "; UPDATE guest SET number = 'S1' WHERE number = 'S2'";
+    private static final String SWAP = PASS + "; UPDATE guest SET number = 'S2' WHERE number = 'S3'";
+
+    @BeforeEach
+    void enrol() throws Exception {
+        attach("north");
+        south(
+                "INSERT INTO guest (number, name) VALUES ('S1', 'Ada'), ('S2', 'Bob'); INSERT INTO visit (guest, term) VALUES ('S1', 1), ('S2', 1)");
+        awaitAtBoth(VISITS, "Ada|1|", "Bob|1|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {RENUMBER, SWAP})
+    void aVisitInAnOpenTransactionFollowsHer(String numbers) throws Exception {
+        try (Connection application = postgres.connect("north");
+                Statement statement = application.createStatement()) {
+            statement.execute("BEGIN;" + ENTER);
+            south(numbers);
+            awaitRows("north", "SELECT count(*) FROM crosswalk.inbox", "1");
+            statement.execute("COMMIT");
+        }
+
+        assertThatAllIsHers("");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {RENUMBER, PASS, SWAP})
+    void soDoThoseOfAShortStop(String numbers) throws Exception {
+        stopAttach("north");
+        writeMeanwhile(numbers);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {RENUMBER, PASS, SWAP})
+    void andOfALongOne(String numbers) throws Exception {
+        stopForLong();
+        writeMeanwhile(numbers);
+    }
+
+    @Test
+    void nothingOfHersGoesToHerNumbersNextOwnerIfSheIsDeleted() throws Exception {
+        stopForLong();
+        north(ENTER + "UPDATE visit SET by_north = 'regraded' WHERE guest = 'S1' AND term = 1");
+        south("DELETE FROM guest WHERE number = 'S1'; UPDATE guest SET number = 'S1'");
+        attach("north");
+
+        awaitAtBoth(VISITS, "Bob|1|");
+        assertThat(north("SELECT changes FROM crosswalk.orphaned")).contains("new", "regraded");
+    }
+
+    private void writeMeanwhile(String numbers) throws Exception {
+        north(ENTER.replace("new", "first") + "UPDATE visit SET by_north = 'regraded' WHERE guest = 'S1' AND term = 1");
+        north("UPDATE visit SET by_north = 'new' WHERE term = 2");
+        south(numbers);
+        attach("north");
+
+        assertThatAllIsHers("regraded");
+    }
+
+    private void assertThatAllIsHers(String first) throws Exception {
+        awaitAtBoth(VISITS, "Ada|1|" + first, "Ada|2|new", "Bob|1|");
+        awaitAtBoth("SELECT count(*) FROM guest WHERE name = 'Ada' AND number = 'S1'", "0");
+        awaitHeld(0);
+        assertThat(north("SELECT changes FROM crosswalk.orphaned")).isEmpty();
+    }
+}
