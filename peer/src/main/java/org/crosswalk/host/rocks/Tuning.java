@@ -4,11 +4,9 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
-import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.WALRecoveryMode;
@@ -60,8 +58,6 @@ final class Tuning implements AutoCloseable {
                 .setTargetFileSizeBase(16 * MIB)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxBackgroundJobs(2)
-                // A compaction can wait for a lull, and the engine's thread cannot. Flushes keep their priority.
-                .setEnv(Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW))
                 // A file that is synced all at once stands in front of the commits of every peer on its disk.
                 .setBytesPerSync(512 << 10)
                 .setMaxFileOpeningThreads(1)

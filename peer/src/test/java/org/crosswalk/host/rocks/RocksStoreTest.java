@@ -15,11 +15,14 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.core.store.Store.Write;
 import org.crosswalk.host.process.NativeLibraries;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksStoreTest {
@@ -55,6 +58,42 @@ class RocksStoreTest {
                 }
             }
         }
+    }
+
+    /** With a lower priority they get next to no time beside a long query, and RocksDB then slows all writes down. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void compactionsRunWithThePriorityOfTheProcess() throws IOException {
+        // Each opening makes a table file, and a few of those are compacted.
+        for (int opening = 0; opening < 12; opening++) {
+            try (RocksStore store = RocksStore.open(folder)) {
+                store.write(List.of(new Write(new byte[] {1}, new byte[] {(byte) opening})));
+            }
+        }
+        List<String> ofCompactions = new ArrayList<>();
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            for (Path thread : threads.toList()) {
+                if (isCompacting(thread)) {
+                    ofCompactions.add(scheduling(thread));
+                }
+            }
+        }
+        assertThat(ofCompactions).isNotEmpty().containsOnly(scheduling(Path.of("/proc/self")));
+    }
+
+    private static boolean isCompacting(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm")).startsWith("rocksdb:low");
+        } catch (IOException _) {
+            return false; // It has ended meanwhile, which those never do.
+        }
+    }
+
+    /** A thread's niceness and policy, which are the fields 19 and 41 of its state. */
+    private static String scheduling(Path thread) throws IOException {
+        String state = Files.readString(thread.resolve("stat"));
+        String[] fromThird = state.substring(state.lastIndexOf(')') + 2).split(" ", -1);
+        return fromThird[19 - 3] + " " + fromThird[41 - 3];
     }
 
     private static void compareScan(Store store, NavigableMap<byte[], byte[]> model, Random random, int nesting) {
