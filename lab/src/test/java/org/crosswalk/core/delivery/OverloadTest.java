@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.crosswalk.core.storage.Limits;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Home's grades go to the hub, and to far. Nothing of home's goes to the bystander. */
 class OverloadTest {
@@ -43,6 +44,18 @@ class OverloadTest {
         hub.turnMs = 0;
         assertThat(peers.runUntil(() -> hub.grades() == 200 && far.grades() == 200, 60_000))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a busy neighbour is waited for without a limit, and an origin's transactions are sealed in their order")
+    void aBusyNeighbourDelaysNothingThatDoesNotGoThere() {
+        hub.turnMs = 60_000;
+        hub.saysBusy = true;
+        peers.runFor(200);
+        submitSheets(1);
+
+        assertThat(peers.runUntil(() -> far.grades() == 10, PROMISED_MS)).isTrue();
     }
 
     @Test

@@ -85,6 +85,14 @@ public record Part(Tau txn, long serial, Set<Key> rows, List<Count> counts) {
         return parts;
     }
 
+    /** It reads no part, and each may name thousands of rows. */
+    public static List<Long> serialsOf(Batch batch, Tau txn) {
+        List<Long> serials = new ArrayList<>(2);
+        Encoder prefix = Space.PART.key().tau(txn);
+        batch.forEach(prefix, (key, _) -> serials.add(new Decoder(key, prefix.size()).number()));
+        return serials;
+    }
+
     /** The later transactions of one origin that have come here. */
     public static Set<Tau> laterOfOrigin(Batch batch, Tau txn) {
         Set<Tau> later = new TreeSet<>();

@@ -335,7 +335,7 @@ final class Blame {
     }
 
     private boolean isShown(Tau txn) {
-        List<Part> parts = Part.allOf(batch, txn);
-        return parts.isEmpty() || parts.stream().anyMatch(part -> !visibility.isPending(part.serial()));
+        List<Long> serials = Part.serialsOf(batch, txn);
+        return serials.isEmpty() || serials.stream().anyMatch(serial -> !visibility.isPending(serial));
     }
 }
