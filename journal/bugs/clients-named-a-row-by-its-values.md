@@ -8,7 +8,7 @@
 
 **Fix.** `POST /v1/births` tells which row has a key, and an `expect` can name that birth. `SeenRows` does so for the shell and the import, also for the parents that an edit refers to, and the console asks when its dialog opens. The shell runs its statements again, and refuses a person's `COMMIT` that would then reach the key's new owner.
 
-`keys_as_of` was considered first, since it is there already. But a peer keeps only 1,000 steps and cannot look into a large one, so a clerk at a busy peer would have been refused at random. The copy for SQL has no births, so they are asked for just after the query. A statement outside `BEGIN` is run again after that. Within `BEGIN`, a number that passes on in those few milliseconds is still missed. A reference to a `UNIQUE` column is not covered.
+`keys_as_of` was considered first, since it is there already. But a peer keeps only 1,000 steps and cannot look into a large one, so a clerk at a busy peer would have been refused at random. The copy for SQL has no births, so they are asked for just after the query. A statement outside `BEGIN` is run again after that. Within `BEGIN`, a number that passes on in those few milliseconds is still missed.  The first fix left out references to a `UNIQUE` column, and a tester gave Bob an exam that way.
 
 It costs one request for each 500 rows of a person's open transaction, of a statement with a subquery, and of an upsert. A single statement with a subquery is run twice.
 

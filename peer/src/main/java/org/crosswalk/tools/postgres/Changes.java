@@ -39,6 +39,7 @@ final class Changes {
     private final Map<RowKey, RowChange> byNewKey = new LinkedHashMap<>(2);
     private @Nullable Set<RowKey> passedKeys;
     private @Nullable Set<RowKey> newParents;
+    private @Nullable Set<ParentByName> newParentsByName;
 
     private Changes() {}
 
@@ -149,6 +150,13 @@ final class Changes {
                     .collect(Collectors.toSet());
         }
         return newParents;
+    }
+
+    Set<ParentByName> newParentsByName() {
+        if (newParentsByName == null) {
+            newParentsByName = ParentByName.newIn(this);
+        }
+        return newParentsByName;
     }
 
     /** Whether a row gives up its key or a UNIQUE value. Were that dated back, others' later references would mean its successor. */

@@ -43,12 +43,14 @@ final class Crossing {
         if (!commit.passedKeys().isEmpty()) {
             arrival.requireNoNewChildOf(commit.passedKeys()::contains);
         }
-        if (commit.touches(arrival) || arrival.movesAnyOf(commit.newParents())) {
+        var renamed = ParentByName.renamedBy(arrival, commit.newParentsByName());
+        if (commit.touches(arrival) || !renamed.isEmpty() || arrival.movesAnyOf(commit.newParents())) {
             MovedParents parents = new MovedParents(
                     commit,
                     key -> arrival.from(key) instanceof RowChange move && move.newKey() instanceof RowKey now
                             ? now
-                            : key);
+                            : key,
+                    renamed);
             requireOwnKeys(commit, parents, arrival, isCommit);
             Changes following = commit.map(change ->
                     follow(change, parents, arrival, isCommit || !(other.lane instanceof RefusedTransactions)));

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** Takes over what releases up to format 12 have left in a database. */
+/** Takes over what earlier releases have left in a database. */
 final class EarlierInstallation {
     private static final String SHAPE = """
             SELECT md5(? || string_agg(concat_ws(' ', name, to_regclass(name)::oid, r, pg_relation_filenode(r),
@@ -31,7 +31,7 @@ final class EarlierInstallation {
                 WHERE slot_name = slot AND lsn IS NOT NULL AND shape = (%s)""".formatted(SHAPE),
                 shape.rows(),
                 tables.stream()
-                        .map(shared -> shared.base() + shared.names(shared.all()))
+                        .map(shared -> shared.earlierBase() + shared.names(shared.all()))
                         .collect(Collectors.joining()),
                 tables.stream().map(SharedTable::name).toArray(String[]::new));
     }
@@ -56,5 +56,28 @@ final class EarlierInstallation {
                     moves.containsValue(change.key()) ? null : change.after()));
         }
         return Changes.of(changes);
+    }
+
+    /** Up to format 17, PostgreSQL cut the name of a long table's base. Of several tables that it would fit, it is that of the one that was shared. */
+    static void renameLongBases(Session session, Collection<SharedTable> tables) throws SQLException {
+        for (SharedTable shared : tables) {
+            if (!shared.base().equals(shared.earlierBase())
+                    && session.texts(
+                                    """
+           SELECT to_regclass(?) IS NULL AND cut IS NOT NULL AND (
+             EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = 'crosswalk' AND prrelid = ?::oid)
+             OR (SELECT count(*) FROM unnest(?::text[]) name WHERE to_regclass(name) = cut) = 1)
+           FROM to_regclass(?) cut""",
+                                    shared.base(),
+                                    shared.oid(),
+                                    tables.stream()
+                                            .map(SharedTable::earlierBase)
+                                            .toArray(String[]::new),
+                                    shared.earlierBase())
+                            .contains("t")) {
+                session.run("ALTER TABLE " + shared.earlierBase() + " RENAME TO "
+                        + shared.base().substring("crosswalk.".length()));
+            }
+        }
     }
 }

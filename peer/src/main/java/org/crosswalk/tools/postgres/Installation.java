@@ -71,6 +71,7 @@ record Installation(String slot, String ownMark, Shape shape, SequencedMap<Strin
         Alterations.takeOver(session);
         session.run("SET session_replication_role = replica");
         SequencedMap<String, SharedTable> tables = new TableFinder(session, peer, mappings, schemaText).findAll();
+        EarlierInstallation.renameLongBases(session, tables.values());
         Bases bases = new Bases(session);
         for (var table : tables.entrySet()) {
             table.setValue(bases.fit(table.getValue()));

@@ -1,9 +1,11 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -15,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class MovedParents {
     private final Changes commit;
     private final UnaryOperator<RowKey> keyNow;
+    private final Map<ParentByName, List<Value>> namesNow;
     private final Set<RowKey> beingAsked = new HashSet<>();
 
     /** @param keyNow for a row that was there before the commit */
-    MovedParents(Changes commit, UnaryOperator<RowKey> keyNow) {
+    MovedParents(Changes commit, UnaryOperator<RowKey> keyNow, Map<ParentByName, List<Value>> namesNow) {
+        this.namesNow = namesNow;
         this.commit = commit;
         this.keyNow = keyNow;
     }
@@ -37,6 +41,11 @@ final class MovedParents {
                 followed.set(reference.columns().get(i), now.values().get(i));
             }
         }
+        for (Table.ForeignKey reference : change.newReferencesByName()) {
+            if (namesNow.get(ParentByName.of(reference, change.after())) instanceof List<Value> name) {
+                Streams.forEachPair(reference.columns().stream(), name.stream(), followed::set);
+            }
+        }
         return followed;
     }
 
@@ -48,7 +57,7 @@ final class MovedParents {
             return seen;
         }
         RowChange moved = parent.oldKey() instanceof RowKey old ? parent.from(keyNow.apply(old)) : parent;
-        boolean hasAParentInItsKey = parent.newReferences().stream()
+        boolean hasAParentInItsKey = parent.shared().table().foreignKeys().stream()
                 .anyMatch(reference -> !Collections.disjoint(
                         reference.columns(), parent.shared().key()));
         List<Value> row = hasAParentInItsKey ? in(parent, moved.after()) : moved.after();

@@ -4,6 +4,7 @@ import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -146,6 +147,9 @@ final class PeerWriter {
                             || !laterRows.in(commit.getValue()).isEmpty())) {
                 break;
             }
+            if (renamedParentOf(commit.getValue()).isPresent()) {
+                break;
+            }
             plain.put(commit.getKey(), commit.getValue());
         }
         CommitRun.Result result = run.send(plain);
@@ -197,6 +201,11 @@ final class PeerWriter {
         for (RowChange slip : namesakes.slipsIn(commit.list(), key -> commit.from(key) != null)) {
             throw Changes.ClashException.ofKey(slip.shared(), slip.key());
         }
+        if (renamedParentOf(commit).orElse(null) instanceof RowKey parent) {
+            return Optional.of("it refers to "
+                    + outbox.installation().table(parent.table()).describe(parent)
+                    + " by a value that has been corrected");
+        }
         Crossing crossing = Crossing.ofCommit(commit, arrivals);
         Answer answer = commitThroughRaces(id, commit.freesAName() ? 0 : Outbox.waitedMs(made), true, orphans -> {
             orphans.addAll(crossing.orphans());
@@ -212,6 +221,22 @@ final class PeerWriter {
             }
         }
         return answer.refusal;
+    }
+
+    /** It asks only about the tables in which the peer may have something that PostgreSQL lacks. */
+    private Optional<RowKey> renamedParentOf(Changes commit) throws SQLException, IOException, InterruptedException {
+        if (commit.newParentsByName().isEmpty()) {
+            return Optional.empty();
+        }
+        var _ = feed.readForACommit();
+        boolean isBehind = !feed.isOpen()
+                || arrivals.stream().anyMatch(lane -> !lane.waiting().isEmpty());
+        return ParentByName.renamedAtThePeer(
+                Sets.filter(
+                        commit.newParentsByName(),
+                        parent -> isBehind || feed.pending().mentions(parent.table())),
+                outbox,
+                new PeerRows(remote));
     }
 
     private Answer commitThroughRaces(UUID id, long waitedMs, boolean followsTheFeed, Translation translation)
@@ -309,7 +334,8 @@ final class PeerWriter {
                 row -> !row.getKey().equals(row.getValue()));
         newKeys.putAll(moved);
         followed.putAll(new PeerRows(remote).find(moved.values()));
-        MovedParents parents = new MovedParents(commit, key -> newKeys.getOrDefault(key, unseenMoves.keyNow(key)));
+        MovedParents parents =
+                new MovedParents(commit, key -> newKeys.getOrDefault(key, unseenMoves.keyNow(key)), Map.of());
         return commit.map(change -> {
             if ((change.oldKey() instanceof RowKey old
                             && (unseenMoves.isReplaced(old) || (later.contains(old) && !newKeys.containsKey(old))))

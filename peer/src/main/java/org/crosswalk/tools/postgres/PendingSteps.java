@@ -26,6 +26,7 @@ final class PendingSteps {
     private final int mostRows;
     private final List<List<String>> transactions = new ArrayList<>();
     private final Map<RowKey, PeerChanges.Row> latest = new LinkedHashMap<>();
+    private final Set<String> tables = new HashSet<>();
     private final PeerLives lives = new PeerLives();
     private final SentRows sent = new SentRows();
 
@@ -52,6 +53,7 @@ final class PendingSteps {
             transactions.add(step.transactions());
             for (PeerChanges.Row row : step.rows()) {
                 latest.put(row.key(), row);
+                tables.add(row.key().table());
                 weight += RowChange.weight(row.values());
             }
         }
@@ -109,6 +111,10 @@ final class PendingSteps {
                 .mapToLong(Outbox::numberOf)
                 .max()
                 .orElse(0);
+    }
+
+    boolean mentions(String table) {
+        return tables.contains(table);
     }
 
     boolean isEmpty() {

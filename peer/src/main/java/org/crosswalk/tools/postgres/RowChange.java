@@ -140,10 +140,18 @@ record RowChange(
     }
 
     List<Table.ForeignKey> newReferences() {
-        return shared.naming().references().stream()
-                .filter(reference ->
-                        after != null && (before == null || !SharedTable.agree(before, after, reference.columns())))
+        return shared.naming().references().stream().filter(this::sets).toList();
+    }
+
+    /** The same for those that refer to a UNIQUE rule. */
+    List<Table.ForeignKey> newReferencesByName() {
+        return shared.table().foreignKeys().stream()
+                .filter(reference -> !shared.naming().references().contains(reference) && sets(reference))
                 .toList();
+    }
+
+    boolean sets(Table.ForeignKey reference) {
+        return after != null && (before == null || !SharedTable.agree(before, after, reference.columns()));
     }
 
     /** An update sets only the cells that it changes, and brings no row back. */

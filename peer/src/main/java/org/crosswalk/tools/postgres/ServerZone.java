@@ -5,14 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
-import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocket;
 import org.postgresql.PGConnection;
 import org.postgresql.ssl.LibPQFactory;
@@ -67,8 +65,8 @@ public final class ServerZone {
         }
     }
 
-    /** For a connection without TLS. The driver asks only for sockets that it connects itself. */
-    public static final class Plain extends SocketFactory {
+    /** For a connection without TLS. */
+    public static final class Plain extends UnconnectedSockets {
         @Override
         public Socket createSocket() {
             return new Socket() {
@@ -77,26 +75,6 @@ public final class ServerZone {
                     return withoutTheRequest(super.getOutputStream());
                 }
             };
-        }
-
-        @Override
-        public Socket createSocket(String host, int port) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Socket createSocket(String host, int port, InetAddress localHost, int localPort) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Socket createSocket(InetAddress host, int port) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort) {
-            throw new UnsupportedOperationException();
         }
     }
 }

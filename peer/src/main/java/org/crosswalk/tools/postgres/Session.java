@@ -256,7 +256,8 @@ final class Session implements AutoCloseable {
     Map<RowKey, List<Value>> findIn(Function<String, SharedTable> tables, Collection<RowKey> keys) throws SQLException {
         Map<RowKey, List<Value>> found = new HashMap<>();
         for (var table : RowKey.byTable(keys).entrySet()) {
-            var _ = attemptEach(table.getValue(), some -> found.putAll(find(tables.apply(table.getKey()), some)));
+            SharedTable shared = tables.apply(table.getKey());
+            var _ = attemptEach(table.getValue(), some -> found.putAll(findBy(shared, shared.key(), some)));
         }
         return found;
     }
@@ -287,7 +288,9 @@ final class Session implements AutoCloseable {
         }
     }
 
-    private Map<RowKey, List<Value>> find(SharedTable shared, List<List<Value>> keys) throws SQLException {
+    /** The rows that have some of these values in these columns. */
+    Map<RowKey, List<Value>> findBy(SharedTable shared, List<Integer> columns, List<List<Value>> keys)
+            throws SQLException {
         Map<RowKey, List<Value>> found = new HashMap<>();
         if (!keys.isEmpty()) {
             read(
@@ -295,8 +298,8 @@ final class Session implements AutoCloseable {
                             .formatted(
                                     shared.each(shared.all(), "t.#", ", "),
                                     shared.name(),
-                                    shared.given(shared.key()),
-                                    shared.sameKey()),
+                                    shared.given(columns),
+                                    shared.each(columns, "t.# = v.#", " AND ")),
                     result -> {
                         List<Value> row = Objects.requireNonNull(shared.row(result, 0));
                         found.put(shared.keyOf(row), row);

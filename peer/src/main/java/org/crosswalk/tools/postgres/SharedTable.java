@@ -1,8 +1,13 @@
 package org.crosswalk.tools.postgres;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import com.google.common.hash.Hashing;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.LocalDate;
@@ -41,6 +46,7 @@ record SharedTable(Table table, long oid, String name, List<Column> columns, Nam
               THEN ' (its decimal mark is not that of lc_monetary)' ELSE '' END)::money
             FROM (VALUES (%s, '([.,])[0-9]{1,2}[^0-9]*$')) m (amount, mark))""";
 
+    private static final int BYTES_OF_A_NAME = 63;
     private static final int CHARS_OF_A_SHORT_TEXT = 200;
     private static final int CHARS_OF_THE_LONGEST_NUMBER = 2 * Type.MAX_DIGITS + 2;
 
@@ -103,8 +109,31 @@ record SharedTable(Table table, long oid, String name, List<Column> columns, Nam
         return baseOf(table);
     }
 
+    /** PostgreSQL cuts a long name, so that one ends in a hash. */
     static String baseOf(Table table) {
-        return "crosswalk.\"_" + table.stored().name().replace("\"", "\"\"") + "\"";
+        String name = table.stored().name();
+        if (Utf8.encodedLength(name) < BYTES_OF_A_NAME) {
+            return inOurSchema(name);
+        }
+        String hash = "~"
+                + Hashing.sha256()
+                        .hashString(name, StandardCharsets.UTF_8)
+                        .toString()
+                        .substring(0, 12);
+        CharBuffer letters = CharBuffer.wrap(name);
+        var _ = StandardCharsets.UTF_8
+                .newEncoder()
+                .encode(letters, ByteBuffer.allocate(BYTES_OF_A_NAME - 1 - hash.length()), true);
+        return inOurSchema(name.substring(0, letters.position()) + hash);
+    }
+
+    /** The name that releases up to format 17 asked for, however long. */
+    String earlierBase() {
+        return inOurSchema(table.stored().name());
+    }
+
+    private static String inOurSchema(String name) {
+        return "crosswalk.\"_" + name.replace("\"", "\"\"") + "\"";
     }
 
     List<Integer> all() {

@@ -3,6 +3,7 @@ package org.crosswalk.tools.postgres;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -88,6 +89,7 @@ final class Slot implements AutoCloseable {
     private final WatchedConnections connections;
     private final Session marker;
     private final Map<Integer, Relation> relations = new HashMap<>();
+    private final Stopwatch reading = Stopwatch.createUnstarted();
     private final Stopwatch unread = Stopwatch.createStarted();
     private @Nullable Connection connection;
     private @Nullable PGReplicationStream stream;
@@ -179,7 +181,13 @@ final class Slot implements AutoCloseable {
     }
 
     private ByteBuffer read() throws SQLException {
-        ByteBuffer message = Objects.requireNonNull(stream).read();
+        ByteBuffer message;
+        reading.reset().start();
+        try {
+            message = Objects.requireNonNull(stream).read();
+        } finally {
+            reading.reset();
+        }
         if (message == null) {
             throw new SQLException("PostgreSQL has ended the stream of its log", "08006");
         }
@@ -194,8 +202,8 @@ final class Slot implements AutoCloseable {
         if (!resume(readLsn)) {
             throw new GapException("the slot has lost some of the log");
         }
-        stream = connect()
-                .unwrap(PGConnection.class)
+        Connection opened = connect();
+        stream = opened.unwrap(PGConnection.class)
                 .getReplicationAPI()
                 .replicationStream()
                 .logical()
@@ -207,6 +215,20 @@ final class Slot implements AutoCloseable {
                 .withStatusInterval(1, TimeUnit.SECONDS)
                 .withAutomaticFlush(false)
                 .start();
+        RateLimiter answers = RateLimiter.create(1);
+        connections.lineOf(opened).afterEachRead(() -> {
+            if (reading.elapsed().toSeconds() > 0 && answers.tryAcquire()) {
+                answer();
+            }
+        });
+    }
+
+    /** The driver answers only between two messages. PostgreSQL would end the stream at each row that takes longer than its time-out. */
+    private void answer() {
+        try {
+            Objects.requireNonNull(stream).forceUpdateStatus();
+        } catch (SQLException _) { // The read meets the same failure.
+        }
     }
 
     /** The end of the last commit that has been read. */

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,7 +102,7 @@ final class Pending {
                 .filter(change -> !(change.edit() instanceof Edit.Insert))
                 .forEach(change -> name(table, change.oldKey()));
         reads.add(table, changes, false);
-        changes.forEach(change -> nameParents(table, change, tables));
+        nameParents(table, changes, tables);
         queried.forEach(reads::note);
         rows.keySet().stream()
                 .filter(edited -> Syntax.mentions(statement, edited.name()) > 0)
@@ -115,21 +116,33 @@ final class Pending {
         }
     }
 
-    private void nameParents(Table table, Change change, Map<String, Table> tables) {
+    private void nameParents(Table table, List<Change> changes, Map<String, Table> tables) {
         for (Table.ForeignKey reference : table.foreignKeys()) {
             Table parent = requireNonNull(tables.get(reference.parent()));
-            if (change.row() instanceof List<Value> row
-                    && reference.parentColumns().equals(parent.key())
-                    && !(change.edit() instanceof Edit.Update update
-                            && Collections.disjoint(update.cells().keySet(), reference.columns()))) {
-                name(
-                        parent,
-                        IntStream.range(0, parent.key().size())
-                                .mapToObj(i -> parent.columns()
-                                        .get(parent.key().get(i))
-                                        .type()
-                                        .fitOrKeep(row.get(reference.columns().get(i))))
-                                .toList());
+            List<Integer> columns = reference.parentColumns();
+            Set<List<Value>> own = columns.equals(parent.key())
+                    ? Set.of()
+                    : rowsOf(parent).stream()
+                            .map(Step.Change::row)
+                            .filter(Objects::nonNull)
+                            .map(row -> Writes.pick(row, columns))
+                            .collect(toSet());
+            for (Change change : changes) {
+                if (change.row() instanceof List<Value> row
+                        && !(change.edit() instanceof Edit.Update update
+                                && Collections.disjoint(update.cells().keySet(), reference.columns()))) {
+                    List<Value> values = IntStream.range(0, columns.size())
+                            .mapToObj(i -> parent.columns()
+                                    .get(columns.get(i))
+                                    .type()
+                                    .fitOrKeep(row.get(reference.columns().get(i))))
+                            .toList();
+                    if (columns.equals(parent.key())) {
+                        name(parent, values);
+                    } else if (!own.contains(values) && values.stream().allMatch(Value::isReal)) {
+                        named.add(new SeenRows.Name(parent, columns, values));
+                    }
+                }
             }
         }
     }

@@ -112,7 +112,7 @@ final class Reads {
 
     /** Whether the statements so far have left a row of theirs under this key. */
     boolean has(SeenRows.Name name) {
-        return rows.containsKey(new Name(name.table().name(), name.key()));
+        return rows.containsKey(new Name(name.table().name(), name.values()));
     }
 
     private Optional<Row> take(Table table, Pending.Change change) {

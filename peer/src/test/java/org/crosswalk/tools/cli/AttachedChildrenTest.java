@@ -65,6 +65,26 @@ class AttachedChildrenTest extends WithLikeCampuses {
         assertThat(north("SELECT changes FROM crosswalk.orphaned")).contains("new", "regraded");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSittingFollowsTheCourseWhoseCodeItNames(boolean isLong) throws Exception {
+        north("INSERT INTO course VALUES (1, 'A', 'Art'), (2, 'B', 'Law')");
+        awaitAtPeer("north", "SELECT count(*) FROM course", "2");
+        if (isLong) {
+            stopForLong();
+        }
+        stopAttach("north");
+        north("INSERT INTO sitting (id, course) VALUES (7, 'A')");
+        registry.commit(
+                "north", "UPDATE course SET code = 'C' WHERE id = 1; UPDATE course SET code = 'A' WHERE id = 2");
+        attach("north");
+
+        String sittings = "SELECT code, title FROM sitting JOIN course ON course = code";
+        awaitAtPeer("north", sittings, "C,Art");
+        awaitRows("north", sittings, "C|Art");
+        awaitHeld(0);
+    }
+
     private void writeMeanwhile(String numbers) throws Exception {
         north(ENTER.replace("new", "first") + "UPDATE visit SET by_north = 'regraded' WHERE guest = 'S1' AND term = 1");
         north("UPDATE visit SET by_north = 'new' WHERE term = 2");

@@ -1,5 +1,7 @@
 package org.crosswalk.tools.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -7,12 +9,16 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Passes connections on to a port of the loopback address, and can forget those that it has without telling either end. */
 final class Firewall implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private volatile int forgettings;
+    private volatile int bytesASecond = Integer.MAX_VALUE;
+    private volatile String fatalWords = "";
 
     Firewall(int target) throws IOException {
         Thread.ofVirtual().start(() -> {
@@ -41,7 +47,15 @@ final class Firewall implements AutoCloseable {
                     to.close();
                     return;
                 }
+                int fatal = fatalWords.isEmpty() ? -1 : new String(bytes, 0, count, ISO_8859_1).indexOf(fatalWords);
+                if (fatal >= 0) {
+                    fatalWords = "";
+                    forgetAll();
+                    to.getOutputStream().write(bytes, 0, fatal);
+                    return;
+                }
                 to.getOutputStream().write(bytes, 0, count);
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(count) / bytesASecond);
             }
         } catch (IOException _) {
             // The other direction has closed both.
@@ -50,6 +64,15 @@ final class Firewall implements AutoCloseable {
 
     int port() {
         return listener.getLocalPort();
+    }
+
+    void slowDownTo(int rate) {
+        bytesASecond = rate;
+    }
+
+    /** Once these words come, it passes on what stands before them, and forgets all. */
+    void forgetAllAt(String words) {
+        fatalWords = words;
     }
 
     synchronized void forgetAll() {

@@ -26,7 +26,9 @@ class SeenRowsTest extends WithOwnNetwork {
     void enrol() throws Exception {
         campus("north", """
                 CREATE TABLE student (no TEXT PRIMARY KEY, name TEXT NOT NULL);
-                CREATE TABLE exam (student TEXT REFERENCES student ON UPDATE CASCADE, course TEXT, grade INTEGER, PRIMARY KEY (student, course));""");
+                CREATE TABLE exam (student TEXT REFERENCES student ON UPDATE CASCADE, course TEXT, grade INTEGER, PRIMARY KEY (student, course));
+                CREATE TABLE room (id INTEGER PRIMARY KEY, code TEXT UNIQUE);
+                CREATE TABLE booking (id INTEGER PRIMARY KEY, room TEXT REFERENCES room (code) ON UPDATE CASCADE);""");
         start();
         registry.ok(
                 "sql",
@@ -52,6 +54,16 @@ class SeenRowsTest extends WithOwnNetwork {
         passHerNumberOn();
         shell.run("COMMIT");
         assertThat(registry.rows("north", GRADES)).containsExactly("Ada,ART,7", "Ada,LAW,", "Bob,LAW,");
+    }
+
+    @Test
+    void andOneThatRefersToAUniqueValue() throws IOException {
+        registry.ok("sql", "north", "INSERT INTO room VALUES (1, 'A'), (2, 'B')");
+        shell.run("BEGIN");
+        shell.run("INSERT INTO booking SELECT 7, code FROM room WHERE id = 1");
+        registry.ok("sql", "north", "UPDATE room SET code = 'C' WHERE id = 1; UPDATE room SET code = 'A' WHERE id = 2");
+        shell.run("COMMIT");
+        assertThat(registry.rows("north", "SELECT room FROM booking")).containsExactly("C");
     }
 
     @ParameterizedTest

@@ -45,6 +45,9 @@ abstract class WithTwoDatabases extends WithRegistry {
     /** If attach asks whether a row with other values is the same, the administrator starts it again with --pair-by-names.  Any other doubt stays. */
     boolean vouchesForChangedRows;
 
+    /** For the next start too. */
+    int mostRows = MOST_ROWS;
+
     private final Map<String, Thread> attachments = new HashMap<>();
     private final Map<String, StringWriter> outputs = new HashMap<>();
 
@@ -118,7 +121,7 @@ abstract class WithTwoDatabases extends WithRegistry {
                 registry.folder,
                 peer,
                 new Progress(new PrintWriter(output)),
-                MOST_ROWS,
+                mostRows,
                 given);
         Set<Consent> first = Set.copyOf(consents);
 
