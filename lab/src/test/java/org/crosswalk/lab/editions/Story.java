@@ -267,7 +267,7 @@ final class Story implements Observer {
                 .collect(Collectors.joining(", "));
     }
 
-    private Table table(String peer, String name) {
+    Table table(String peer, String name) {
         return requireNonNull(network.peer(peer).tables().get(name));
     }
 }

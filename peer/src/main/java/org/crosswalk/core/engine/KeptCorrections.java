@@ -18,9 +18,11 @@ import org.crosswalk.core.meaning.Home;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.KeptCorrection;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Change;
+import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Replay;
 import org.crosswalk.core.replay.Row;
@@ -35,6 +37,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
     private final Core core;
     private final Arrival arrival;
     private final KeptErasures erasures = new KeptErasures();
+    private final KeptMoves moves = new KeptMoves();
     /** The statements that each row had before its returns were touched. */
     private final Map<Row, List<Statement>> had = new LinkedHashMap<>();
 
@@ -50,9 +53,12 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
         }
         KeptCorrections watch = new KeptCorrections(core, arrival);
         Firing firing = application.apply(watch);
+        // First, since a correction is kept only for a row that lives.
+        keep(core, watch.moves.toLog(core), arrival, firing);
         List<Change> changes = new ArrayList<>(watch.erasures.toLog(core));
         watch.had.forEach((row, statements) -> watch.restore(row, statements, changes));
         keep(core, changes, arrival, firing);
+        KeptMoves.listDeleted(core, changes);
         return firing;
     }
 
@@ -103,7 +109,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
     /** Also the other way round: one that was kept, given again and undone must not come back when those two are taken away. */
     private void restore(Row row, List<Statement> before, List<Change> changes) {
         List<Statement> now = row.state().inputs();
-        retract(core, row, kept -> !KeptCorrection.isReturned(kept, before), changes);
+        retract(core, row, kept -> !KeptCorrection.isReturned(kept, before) && !wasGivenForAMoment(row, kept), changes);
         for (Statement statement : before) {
             KeptCorrection.allOf(statement)
                     .filter(kept -> !KeptCorrection.isReturned(kept, now) && KeptCorrection.hasAWay(kept, row.rel))
@@ -111,9 +117,24 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
                             .filter(event ->
                                     event.source == statement.source() && KeptCorrection.isGivenBy(kept, event.body))
                             .reduce((_, later) -> later)
-                            .filter(event -> !event.stands() && row.state().live(row.rel) != null)
+                            .filter(event -> (!event.stands() || endsAtOnce(row, event))
+                                    && row.state().live(row.rel) != null)
                             .ifPresent(event -> changes.add(Change.kept(row, event.tau, event.txn, kept, 1))));
         }
+    }
+
+    private static boolean wasGivenForAMoment(Row row, Claim kept) {
+        return row.events.stream()
+                .anyMatch(event -> KeptCorrection.isGivenBy(kept, event.body) && endsAtOnce(row, event));
+    }
+
+    /** While its copy is being taken back, a new key ends within its own transaction. Only a later end is an undo. */
+    private static boolean endsAtOnce(Row row, Event given) {
+        return row.events.stream()
+                .anyMatch(end -> end.kind == State.END
+                        && end.source == given.source
+                        && end.tau.isOfSameTxn(given.tau)
+                        && end.tau.isAfter(given.tau));
     }
 
     private static void retract(Core core, Row row, Predicate<Claim> goes, List<Change> changes) {
@@ -135,6 +156,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
             had.computeIfAbsent(row, _ -> row.state().inputs());
         }
         erasures.note(row, change);
+        moves.note(row, change);
         return arrival.serialOf(row, change, tally);
     }
 

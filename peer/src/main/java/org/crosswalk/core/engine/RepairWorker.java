@@ -29,6 +29,7 @@ record RepairWorker(Core core) implements Recovery.Worker {
         changes.removeIf(change -> change.body.is(Claim.KEPT) && !KeptCorrection.hasAWay(change.body, change.rel));
         changes.removeIf(change -> UnfrozenRows.isReleased(core, change));
         core.apply(changes, Set.of(), core.meta.repair, Message.REPAIR, null);
+        KeptMoves.listDeleted(core, changes);
     }
 
     @Override

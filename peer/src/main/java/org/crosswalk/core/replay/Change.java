@@ -27,7 +27,7 @@ public final class Change {
     static final int OWN_EDITS = 0;
 
     /** The feed of what this peer's own rules give. Each neighbour has a higher one. */
-    static final int OWN_RULES = 1;
+    public static final int OWN_RULES = 1;
 
     private static final int ADOPTED = 8;
     private static final int HAS_START = 16;
@@ -155,6 +155,14 @@ public final class Change {
                 .adopted();
     }
 
+    /** Likewise the very event that this retracts. */
+    public Change keptUnder(int ownSource) {
+        return new Change(0, List.of(), row, tau, ownSource, kind, body, count)
+                .heldWith(txn)
+                .at(rel, OWN_RULES, 0)
+                .adopted();
+    }
+
     /** This peer says a claim for itself, and logs that, for some rounds of an edition. The start and the end are held with these. */
     public static List<Change> briefly(Row item, Claim claim, Tau from, int rounds, Tau starter, Tau ender) {
         List<Change> both = between(item, claim, from, claim.ended(false), from.inRound(from.round() + rounds));
@@ -171,7 +179,7 @@ public final class Change {
                 .toList();
     }
 
-    /** Whether it is one of those, or a kept erasure. */
+    /** Whether it is one of those, or a kept erasure or move. */
     public boolean isBrief() {
         return isAdopted && feed == OWN_RULES && !body.is(Claim.KEPT);
     }
