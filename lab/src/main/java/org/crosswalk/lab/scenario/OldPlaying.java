@@ -1,7 +1,6 @@
 package org.crosswalk.lab.scenario;
 
 import com.google.common.collect.Maps;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -14,7 +13,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 
-/** Plays a scenario in the lab of a build of 0487a0a, and records it. */
+/** Plays a scenario in the lab of a build of an earlier release, and records it. */
 final class OldPlaying {
     private final ClassLoader release;
     private final Foreign backend;
@@ -24,7 +23,7 @@ final class OldPlaying {
 
     private OldPlaying(ClassLoader release, Scenario scenario) {
         this.release = release;
-        Foreign network = type("definition.NetworkReader").call("read", scenario.virtualFiles());
+        Foreign network = type(layered("host", "definition.NetworkReader")).call("read", scenario.virtualFiles());
         Foreign history = type("lab.scenario.History").make();
         backend = type("lab.scenario.EngineBackend").make(network, UpgradePoint.SEED, history);
         cluster = backend.field("cluster");
@@ -47,9 +46,9 @@ final class OldPlaying {
         return new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
     }
 
-    /** Sentences about steps are left out, and so are those that the release did not know. */
-    static Recording record(ClassLoader release, Path file) throws IOException {
-        Scenario scenario = new Scenario(file);
+    /** Sentences about steps are left out, and so are those that the release did not know. It has no points up to the given line. */
+    static Recording record(ClassLoader release, String name, List<String> text, int afterLine) throws IOException {
+        Scenario scenario = new Scenario(Path.of(name), text);
         List<Sentence> plot = scenario.plot();
         List<Integer> wanted = UpgradePoint.sentencesOf(plot);
         List<Recording.Point> points = new ArrayList<>();
@@ -58,7 +57,7 @@ final class OldPlaying {
             OldPlaying playing = new OldPlaying(release, scenario);
             playing.start(scenario.peersThatStart());
             for (; passed < plot.size(); passed++) {
-                if (wanted.contains(passed)) {
+                if (wanted.contains(passed) && plot.get(passed).line() > afterLine) {
                     points.add(playing.point(passed));
                 }
                 playing.play(plot.get(passed));
@@ -66,14 +65,21 @@ final class OldPlaying {
         } catch (AssertionError _) {
             // The points up to here stand. The rest are not judged.
         }
-        return new Recording(MoreFiles.getNameWithoutExtension(file), Files.readAllLines(file), passed, points);
+        return new Recording(name, text, passed, points);
+    }
+
+    /** 0487a0a had its packages in no layers. */
+    private String layered(String layer, String name) {
+        return release.getResource("org/crosswalk/" + name.replace('.', '/') + ".class") != null
+                ? name
+                : layer + "." + name;
     }
 
     private Foreign type(String name) {
         try {
             return new Foreign(release.loadClass("org.crosswalk." + name));
         } catch (ClassNotFoundException e) {
-            throw new LinkageError("this is not a build of 0487a0a", e);
+            throw new LinkageError("this is not a build of a release since 0487a0a", e);
         }
     }
 
@@ -125,7 +131,7 @@ final class OldPlaying {
 
     private void read(String peer, Foreign host, Contents contents) {
         Foreign tables = host.call("tables");
-        Foreign values = type("value.Values");
+        Foreign values = type(layered("model", "value.Values"));
         for (String table :
                 tables.call("peer").call("tables").entries(one -> one).keySet()) {
             for (Object row : ((Map<?, ?>) tables.call("rows", table).target()).values()) {

@@ -26,12 +26,14 @@ final class UpgradeJudge {
         HELD_UP,
         /** The tables are as neither release has them. */
         CHANGED,
+        /** The same logs give other tables if all peers recover from them, so the upgrade has left wrong rows, or made some. */
+        STALE,
         FAILED,
         /** The old release fell short before that sentence, or this one fails the scenario without any upgrade. */
         NOT_JUDGED;
 
         boolean isBad() {
-            return this == CHANGED || this == FAILED;
+            return this == CHANGED || this == STALE || this == FAILED;
         }
     }
 
@@ -52,7 +54,8 @@ final class UpgradeJudge {
 
     List<Result> judge(UpgradePoint.Moment moment) throws IOException {
         List<Integer> sentences = UpgradePoint.sentencesOf(scenario.plot());
-        List<Recording.Point> points = retype(sentences) ? recording.points() : List.of();
+        List<Recording.Point> points =
+                !recording.points().isEmpty() && retype(sentences) ? recording.points() : List.of();
         List<Result> results = new ArrayList<>();
         for (Recording.Point point : points) {
             if (moment.takes(point, scenario.plot().get(point.sentence()))) {
@@ -60,7 +63,8 @@ final class UpgradeJudge {
             }
         }
         sentences.stream()
-                .skip(points.size())
+                .filter(sentence ->
+                        points.isEmpty() || sentence > points.getLast().sentence())
                 .forEach(sentence -> results.add(new Result(line(sentence), Verdict.NOT_JUDGED, "")));
         return results;
     }
@@ -104,6 +108,13 @@ final class UpgradeJudge {
         }
         if (playing.upgraded() instanceof Contents after) {
             detail += "gone " + point.contents().without(after) + "\ncome " + after.without(point.contents());
+            if (point.isWhole() && moment == UpgradePoint.Moment.AT_REST && !isAsRetyped(point, after)) {
+                Contents afresh = new UpgradePoint(scenario, network, point, moment).derivedAfresh();
+                if (!afresh.nameless().equals(after.nameless())) {
+                    verdict = Verdict.STALE;
+                    detail += "\nleft " + after.without(afresh) + "\nlacking " + afresh.without(after);
+                }
+            }
         }
         return new Result(line(point.sentence()), verdict, detail);
     }
@@ -119,9 +130,11 @@ final class UpgradeJudge {
         if (after.nameless().equals(point.contents().nameless())) {
             return after.equals(point.contents()) ? Verdict.SAME : Verdict.RENAMED;
         }
+        return isAsRetyped(point, after) ? Verdict.AS_RETYPED : Verdict.CHANGED;
+    }
+
+    private boolean isAsRetyped(Recording.Point point, Contents after) {
         return after.timeless()
-                        .equals(requireNonNull(retyped.get(point.sentence())).timeless())
-                ? Verdict.AS_RETYPED
-                : Verdict.CHANGED;
+                .equals(requireNonNull(retyped.get(point.sentence())).timeless());
     }
 }

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.crosswalk.core.lineage.DiskState;
 import org.crosswalk.core.migration.Migrations;
 import org.crosswalk.core.storage.Format;
 import org.crosswalk.core.store.Batch;
@@ -147,6 +148,19 @@ final class UpgradePoint {
         });
     }
 
+    /** What this release derives from the old logs alone, with none of the rows that the old one had stored. */
+    Contents derivedAfresh() {
+        Cluster cluster = backend.cluster();
+        cluster.runFor(point.nowMs());
+        point.disks().forEach((peer, disk) -> {
+            upgrade(cluster.host(peer), store(disk));
+            DiskState.markRestored(cluster.host(peer).disk());
+        });
+        cluster.startAll();
+        cluster.runUntilQuiet();
+        return Contents.of(backend);
+    }
+
     static Predicate<Sentence> isOfSteps(Backend backend, Story story) {
         Phrases phrases = new Phrases();
         new HistoryExpectations(phrases, backend, story, new History()).teach();
@@ -208,7 +222,7 @@ final class UpgradePoint {
         if (peers.isEmpty() || !oldBackups.keySet().containsAll(peers)) {
             return false;
         }
-        peers.forEach(peer -> backend.cluster().host(peer).upgrade(store(requireNonNull(oldBackups.get(peer)))));
+        peers.forEach(peer -> upgrade(backend.cluster().host(peer), store(requireNonNull(oldBackups.get(peer)))));
         return true;
     }
 
