@@ -108,12 +108,19 @@ public record Claim(
      * of its own, whose support has the first one's identity as its value.
      */
     public Value identity() {
-        return support != null && support.content() instanceof Value.Int taken ? taken : Rel.entryOfBirth(birth);
+        return support != null && support.content() instanceof Value.Int taken
+                ? taken
+                : Rel.entryOfBirth(gatheredFor().isSome() ? gatheredFor() : birth);
+    }
+
+    /** Of a gathered row or a copy of one: the birth of the parent that its members name, or 0. */
+    public Tau gatheredFor() {
+        return support != null && support.content() instanceof Value.Null && !is(STILL_SEEN) ? support.saw() : Tau.NONE;
     }
 
     /** Whether its insert has only given another peer's row a new key. */
     public boolean isTakenOver() {
-        return !identity().equals(Rel.entryOfBirth(birth));
+        return gatheredFor().isNone() && !identity().equals(Rel.entryOfBirth(birth));
     }
 
     boolean isNewcomer() {

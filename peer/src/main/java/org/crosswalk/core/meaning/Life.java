@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.store.Decoder;
@@ -246,7 +247,34 @@ public final class Life {
 
     /** See {@link Claim#identity}. */
     public Value identity() {
-        return identityOf(birth);
+        return gatheredFor().isSome() ? Rel.entryOfBirth(gatheredFor()) : identityOf(birth);
+    }
+
+    /** If nobody has entered it: the birth of the parent that the rows name which it is gathered from. Else 0. */
+    Tau gatheredFor() {
+        Tau parent = Tau.NONE;
+        for (int i = 0; i < statements.size(); i++) {
+            if (statements.get(i).isEntry()) {
+                return Tau.NONE;
+            }
+            parent = parent.isSome() ? parent : statements.get(i).claim().gatheredFor();
+        }
+        return parent;
+    }
+
+    /** A ghost with only its edits of the columns that do not say who it is. */
+    Life lessEditsOfItsName(Rel rel) {
+        IntPredicate isName = column -> rel.keyPlace[column] >= 0 || rel.isName(column);
+        Life rest = new Life();
+        rest.birth = birth;
+        rest.births = births;
+        rest.since = since;
+        rest.left = left;
+        rest.statements = statements;
+        rest.clearings = clearings;
+        rest.marks = State.minus(marks, mark -> isName.test(mark.column()));
+        rest.patches = patches.stream().map(patch -> patch.less((column, _) -> isName.test(column))).toList();
+        return rest;
     }
 
     /** See {@link #ownBirth}. */
@@ -266,6 +294,11 @@ public final class Life {
     /** Whether the two are one row, perhaps under two keys. */
     public boolean isSameRow(Life other) {
         return birth.equals(other.birth) || identity().equals(other.identity());
+    }
+
+    /** Whether it may have edits that are stored under another key. */
+    boolean mayHaveHadAnotherKey() {
+        return isMoved() || gatheredFor().isSome();
     }
 
     boolean isMoved() {

@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
+import org.crosswalk.model.value.Expression.Variable;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 
@@ -56,7 +57,7 @@ final class Repeatable {
                             Stamps.NONE,
                             support.taint(),
                             support.route(),
-                            Tau.NONE,
+                            named(),
                             null)
                     .having(meant());
         }
@@ -71,6 +72,22 @@ final class Repeatable {
                         claim.flags(),
                         member,
                         cells);
+    }
+
+    /** The birth of the parent that the anchor names in all the columns which say who the gathered row is, or 0. */
+    private Tau named() {
+        Tau named = null;
+        for (int column : target.identity) {
+            Target.Formula formula = target.formulas[column];
+            Stamps parent = formula.term() instanceof Variable && formula.operands().size() == 1 && !rule.isInvented(formula.term())
+                    ? derivation.read(formula.operands().getFirst()).getFirst().parent()
+                    : Stamps.NONE;
+            if (parent.size() == 0 || (named != null && !named.equals(parent.get(0)))) {
+                return Tau.NONE;
+            }
+            named = parent.get(0);
+        }
+        return named == null ? Tau.NONE : named;
     }
 
     /** The row that a flat exam was entered for, if that is the one which it states here. All exams of hers note the same. */

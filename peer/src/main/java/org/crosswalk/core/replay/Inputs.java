@@ -23,7 +23,7 @@ final class Inputs {
     }
 
     void put(Row row, Change change, Replay.Filing filing) {
-        if (change.body.is(Claim.MOVED)) {
+        if (change.body.is(Claim.MOVED) || change.body.gatheredFor().isSome()) {
             rows.occurrences.noteMove(row.rel);
         }
         rows.noteIfOfAnEdition(row, change.tau);
