@@ -198,12 +198,14 @@ final class Referents {
     private void follow(Image.Piece child, Table.ForeignKey reference, Cell[] cells, Cell[] notes) {
         List<Cell> logged = new ArrayList<>(1);
         for (int column : reference.columns()) {
-            if (!(asWritten(child, column) instanceof Cell cell)
-                    || (!logged.isEmpty()
-                            && !cell.parent().equals(logged.getFirst().parent()))) {
+            if (!(asWritten(child, column) instanceof Cell cell)) {
                 return;
             }
             logged.add(cell);
+        }
+        Stamps meant = commonParent(logged);
+        if (meant.size() == 0 && logged.stream().anyMatch(Cell::namesItsParent)) {
+            return;
         }
         List<Cell> written = EarlierReferences.noted(speaker, child.life(), reference, logged);
         if (!written.getFirst().namesItsParent()) {
@@ -215,7 +217,15 @@ final class Referents {
         }
         boolean mayFollow = reference.onUpdate() == Table.Action.CASCADE
                 || !written.getFirst().value().isReal();
-        if (!mayFollow || !(parent(reference, written) instanceof Image parent)) {
+        if (!mayFollow
+                || !(parent(
+                                reference,
+                                meant.size() == 0
+                                        ? written
+                                        : written.stream()
+                                                .map(cell -> cell.referringTo(meant))
+                                                .toList())
+                        instanceof Image parent)) {
             return;
         }
         for (int i = 0; i < written.size(); i++) {
@@ -226,6 +236,16 @@ final class Referents {
                         .needing(parent.winner(name).needs());
             }
         }
+    }
+
+    /** A column may name the parents of several foreign keys. A cascade names only that of its own, and has chosen none. */
+    private static Stamps commonParent(List<Cell> reference) {
+        List<Cell> chosen = State.minus(reference, cell -> cell.verb() == Cell.Verb.CASCADE);
+        return (chosen.isEmpty() ? reference : chosen)
+                .stream()
+                        .map(Cell::parent)
+                        .reduce((some, others) -> some.only(others::has))
+                        .orElseThrow();
     }
 
     private Cell patch(Cell written, int column, Value value) {
@@ -401,12 +421,18 @@ final class Referents {
         List<Image.Piece> lives = List.of();
         for (List<Value> key : tables.world.find(parents.renamed(), List.of(Rel.entryOfBirth(birth)))) {
             for (Life life : tables.world.state(parents, key).lives(parents)) {
-                lives = life.births.has(birth) && !life.isRekeyed
+                lives = life.births.has(birth) && !life.isRekeyed && !isOnlyGathered(life)
                         ? State.plus(lives, new Image.Piece(key, life))
                         : lives;
             }
         }
         return lives.stream();
+    }
+
+    /** Such a row has its members' births, and no reference names it by those. One in two foreign keys may name a member. */
+    private static boolean isOnlyGathered(Life row) {
+        return row.statements.stream()
+                .allMatch(support -> support.claim().support().content() instanceof Value.Null);
     }
 
     private static Image.Piece latest(Rel parents, Stream<Image.Piece> lives, Stamps births) {
