@@ -101,6 +101,7 @@ Begin with [third-core](third-core.md).
 |---|---|
 | [named-parents](named-parents.md), [when-two-rows-are-one](when-two-rows-are-one.md), [new-keys](new-keys.md) | who a row is, through corrected numbers and codes |
 | [identity-travels](identity-travels.md) | a reference names its parent, and a new number is an update |
+| [gathered-identity](gathered-identity.md) | a course that is made from exams keeps its edits under a new code |
 | [numbers-that-race](numbers-that-race.md) | new numbers beside other numbers, undos and holds |
 | [numbers-given-over-numbers](numbers-given-over-numbers.md) | swaps, undos and new numbers for a student whose number was corrected before |
 | [numbers-that-are-refused](numbers-that-are-refused.md) | why a host's swap and most undos of numbers are refused, and the races that were cured beside that |

@@ -273,7 +273,9 @@ public final class Life {
         rest.statements = statements;
         rest.clearings = clearings;
         rest.marks = State.minus(marks, mark -> isName.test(mark.column()));
-        rest.patches = patches.stream().map(patch -> patch.less((column, _) -> isName.test(column))).toList();
+        rest.patches = patches.stream()
+                .map(patch -> patch.less((column, _) -> isName.test(column)))
+                .toList();
         return rest;
     }
 

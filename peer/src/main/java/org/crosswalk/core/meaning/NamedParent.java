@@ -47,10 +47,21 @@ final class NamedParent {
         }
         // A row is not found under UNIQUE values that it has given up.
         return !access.isKey()
+                || isAboutToFollow(tables, match, parent, rel)
                 || tables.ghosts(rel, values).stream()
                         .findFirst()
                         .filter(ghost -> !ghost.life().isHidden)
                         .isPresent();
+    }
+
+    /** A cascade takes two rounds for each level, and a key that the parent has only shown under leaves no ghost. */
+    private static boolean isAboutToFollow(Tables tables, Match match, Cover.Parent parent, Rel parents) {
+        Image child = match.rows()[parent.atom()];
+        return child.rel().references.contains(parent.reference())
+                && child.winner(parent.reference().columns().getFirst()).parent().stream()
+                        .flatMap(birth ->
+                                tables.world.find(parents.renamed(), List.of(Rel.entryOfBirth(birth))).stream())
+                        .anyMatch(key -> tables.world.state(parents, key).live(parents) != null);
     }
 
     /** Whether it was gathered elsewhere from the rows of this table. It would end if they stopped stating their parent. */

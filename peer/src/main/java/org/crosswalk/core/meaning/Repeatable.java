@@ -79,7 +79,9 @@ final class Repeatable {
         Tau named = null;
         for (int column : target.identity) {
             Target.Formula formula = target.formulas[column];
-            Stamps parent = formula.term() instanceof Variable && formula.operands().size() == 1 && !rule.isInvented(formula.term())
+            Stamps parent = formula.term() instanceof Variable
+                            && formula.operands().size() == 1
+                            && !rule.isInvented(formula.term())
                     ? derivation.read(formula.operands().getFirst()).getFirst().parent()
                     : Stamps.NONE;
             if (parent.size() == 0 || (named != null && !named.equals(parent.get(0)))) {

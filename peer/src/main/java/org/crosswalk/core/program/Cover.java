@@ -1,5 +1,7 @@
 package org.crosswalk.core.program;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +48,32 @@ public record Cover(Rule rule, List<Parent> unread) {
             }
         }
         return covers;
+    }
+
+    /**
+     * A head may be there only to name the id of another that only names a parent, like the student of a remark's exam. Whatever states that parent
+     * has to name this row itself. All heads of the mapping must have their own covers by now.
+     */
+    public static List<Cover> withThoseOfItsChildren(Target head) {
+        if (!head.covers.isEmpty() || !head.isBare || head.namesake != null) {
+            return head.covers;
+        }
+        List<List<Cover>> theirs = head.rule.targets.stream()
+                .filter(child -> Rule.reference(child.atom, head.atom) != null)
+                .map(child -> isNamedBy(child, head) ? withThoseOfItsChildren(child) : List.<Cover>of())
+                .toList();
+        return theirs.stream().anyMatch(List::isEmpty) ? List.of() : theirs.getFirst();
+    }
+
+    private static boolean isNamedBy(Target child, Target parent) {
+        List<Integer> reference =
+                requireNonNull(Rule.reference(child.atom, parent.atom)).columns();
+        return child.isBare
+                && child.identity.containsAll(reference)
+                && !child.atom.table().name().equals(parent.atom.table().name())
+                && reference.stream()
+                        .allMatch(column ->
+                                Atoms.term(child.atom, column) instanceof Expression id && child.rule.isInvented(id));
     }
 
     static boolean isBareParent(Target head) {
