@@ -31,5 +31,9 @@ enum Feature {
     /** Deletes and NULLs that the origin does not accept. */
     HIDING,
     /** Only exams are mapped home. */
-    EXAMS_HOME
+    EXAMS_HOME,
+    /** Seven campuses, of which up to six enter the first student and course if rows may be shared. */
+    CROWD,
+    /** One edit in four moves an exam. */
+    MANY_MOVES
 }

@@ -2,6 +2,8 @@ package org.crosswalk.core.edit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.List;
@@ -105,20 +107,43 @@ final class TakeOvers {
 
     /** A student whom this peer has only hidden has her number still at home, where another who got it would become one with her. */
     private void requireNoHiddenHolder(List<Draft> drafts) {
+        Multimap<Object, Life> deleted = deletedByKey(drafts);
         for (Draft draft : drafts) {
             if (!draft.isDeleted && draft.rel.isParent && draft.keepsItsAuthor()) {
-                Stream.concat(
-                                shown.ghosts(draft.rel, draft.key()).stream()
-                                        .map(Image.Piece::life)
-                                        .filter(Life::isHidden),
-                                drafts.stream()
-                                        .filter(gone -> gone.isDeleted && gone.rel == draft.rel)
-                                        .flatMap(gone -> Stream.ofNullable(gone.base))
-                                        .filter(row -> row.at(row.rel().key).equals(draft.key()))
-                                        .map(Image::life))
-                        .forEach(holder -> requireGone(draft, holder));
+                hiddenHolders(draft, deleted).forEach(holder -> requireGone(draft, holder));
             }
         }
+    }
+
+    /** An exam that is moved in the place of such a one is entered anew. As a correction it would become one with that at its source, and lose its values to it. */
+    void noteHiddenHolders(List<Draft> drafts) {
+        Multimap<Object, Life> deleted = deletedByKey(drafts);
+        for (Draft draft : drafts) {
+            draft.meetsAHiddenRow = !draft.isDeleted
+                    && !draft.rel.isParent
+                    && draft.keepsItsAuthor()
+                    && hiddenHolders(draft, deleted)
+                            .flatMap(holder -> holder.statements().stream())
+                            .anyMatch(support -> staysWithinReach(support.claim()));
+        }
+    }
+
+    private static Multimap<Object, Life> deletedByKey(List<Draft> drafts) {
+        Multimap<Object, Life> deleted = ArrayListMultimap.create();
+        for (Draft gone : drafts) {
+            if (gone.isDeleted && gone.base instanceof Image row) {
+                deleted.put(List.of(gone.rel, row.at(gone.rel.key)), row.life());
+            }
+        }
+        return deleted;
+    }
+
+    private Stream<Life> hiddenHolders(Draft taker, Multimap<Object, Life> deleted) {
+        return Stream.concat(
+                shown.ghosts(taker.rel, taker.key()).stream()
+                        .map(Image.Piece::life)
+                        .filter(Life::isHidden),
+                deleted.get(List.of(taker.rel, taker.key())).stream());
     }
 
     private void requireGone(Draft taker, Life holder) {

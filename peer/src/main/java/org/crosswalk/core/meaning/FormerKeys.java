@@ -18,9 +18,10 @@ final class FormerKeys {
     private FormerKeys() {}
 
     static boolean mayBeIn(Rel rel, State item) {
-        return rel.isParent
-                && rel.naming == null
-                && item.wasRenamed
+        return rel.naming == null
+                && (rel.isParent
+                        ? item.wasRenamed
+                        : rel.hasOneRowForABirth && rel.canBeRekeyed() && !item.marks.isEmpty())
                 && newNumbers(rel, item).findAny().isPresent();
     }
 
@@ -116,7 +117,7 @@ final class FormerKeys {
         Rel rel = speaker.rel;
         World world = speaker.tables.world;
         Cell number = mark.cell().with(mark.cell().value(), Cell.Kind.ENTERED);
-        world.find(rel.renamed(), List.of(Rel.entryOfBirth(mark.birth()))).stream()
+        world.find(rel.isParent ? rel.renamed() : rel.byBirth, List.of(Rel.entryOfBirth(mark.birth()))).stream()
                 .filter(key -> !key.equals(speaker.key)
                         && !key.get(rel.keyPlace[mark.column()]).equals(number.value()))
                 .sorted(Comparator.comparingInt(List::hashCode))

@@ -3,11 +3,13 @@ package org.crosswalk.core.meaning;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.crosswalk.core.program.Taint;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -96,6 +98,13 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                         .seeing(saw(parts, c));
             }
         }
+        if (kind == State.EDIT
+                && !rel.isBindings
+                && then.row(rel, spelled) instanceof Image row
+                && meetsAHiddenRow(then, row, cells)) {
+            enterAnew(speaker, row, cells);
+            return;
+        }
         parts.forEach(part -> send(
                 speaker,
                 rel,
@@ -111,6 +120,59 @@ public record KeyedEdit(Rel rel, List<Value> key, Tau asOf, Tau seen, int kind, 
                     kind,
                     body.is(Claim.MOVED) ? moved(speaker, then, cells) : body.withCells(cells));
         }
+    }
+
+    private boolean meetsAHiddenRow(Tables then, Image row, Cell[] typed) {
+        List<Value> next = keyBy(row, typed);
+        return !next.equals(row.parts().getFirst().key())
+                && then.ghosts(rel, next).stream().anyMatch(ghost -> ghost.life().isHidden);
+    }
+
+    private List<Value> keyBy(Image row, Cell[] typed) {
+        List<Value> next = new ArrayList<>(row.parts().getFirst().key());
+        for (int column : rel.key) {
+            if (column < typed.length && typed[column] instanceof Cell cell) {
+                next.set(rel.keyPlace[column], cell.value());
+            }
+        }
+        return List.copyOf(next);
+    }
+
+    /** As for any row that is moved in the place of a hidden one, which a picture cannot know of. */
+    private void enterAnew(Speaker speaker, Image row, Cell[] typed) {
+        Tau stamp = speaker.txn;
+        Cell[] cells = new Cell[rel.width];
+        for (int c = 0; c < cells.length; c++) {
+            Cell given = c < typed.length && typed[c] != null ? typed[c] : row.winner(c);
+            cells[c] = rel.keyPlace[c] < 0 && given.kind() == Cell.Kind.ENTERED
+                    ? inserted(speaker, given.value(), c)
+                    : null;
+        }
+        row.parts().stream()
+                .filter(Image.Piece::takesEdits)
+                .forEach(part -> send(
+                        speaker,
+                        rel,
+                        part.key(),
+                        State.ERASE,
+                        new Claim(part.life().birth, null, List.of(), seen, 0, 0, Tau.NONE, new Cell[0])));
+        Tau birth = stamp.inRound((int) ((Value.Int) speaker.key.getLast()).value());
+        Cell exists = inserted(speaker, Claim.ENTERED, rel.key[0]);
+        send(
+                speaker,
+                rel,
+                keyBy(row, typed),
+                State.START,
+                new Claim(birth, exists, List.of(), stamp, 0, 0, Tau.NONE, cells));
+    }
+
+    private Cell inserted(Speaker speaker, Value value, int column) {
+        Tau stamp = speaker.txn;
+        Stamps own = Stamps.of(stamp);
+        Taint taint = speaker.plan.atlas.taint(stamp.origin());
+        Route route = Route.of(rel.place(column));
+        return new Cell(
+                value, Cell.Kind.ENTERED, Cell.Verb.INSERT, stamp, stamp, own, own, taint, route, Tau.NONE, null);
     }
 
     private List<Value> spelled(Speaker speaker) {

@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -80,17 +82,19 @@ final class UnseenKeys {
         Map<Integer, Value> corrected =
                 now.before(ghost.left).state(rel, speaker.key).correctedKey(rel, ghost.birth);
         List<Value> shown = keyWith(speaker, corrected);
-        if (corrected.isEmpty() || isEndedBy(ghost.left, after.state(rel, shown), ghost.birth)) {
+        if (!corrected.isEmpty() && isEndedBy(ghost.left, after.state(rel, shown), ghost.birth)) {
             return;
         }
         List<Image.Witness> heirs = heirs(rel, after, ghost);
-        if (heirs.isEmpty() && isNews) {
+        if (heirs.isEmpty() && isNews && !corrected.isEmpty()) {
             int flags = Claim.STAYS_HERE | Claim.OWN_ROW_ALONE;
             Claim delete = new Claim(ghost.birth, null, List.of(), Tau.NONE, 0, flags, Tau.NONE, new Cell[0]);
             KeyedEdit.send(speaker, rel, shown, State.ERASE, delete);
         }
         for (Image.Witness heir : heirs) {
-            corrected.forEach((column, value) -> passOn(speaker, ghost, heir, column, value));
+            for (int column : rel.key) {
+                passOn(speaker, ghost, heir, column, shown.get(rel.keyPlace[column]));
+            }
         }
     }
 
@@ -131,18 +135,22 @@ final class UnseenKeys {
         List<Value> key = heir.part().key();
         Stamps parent = heir.claim().support().asKey(key, place).parent();
         Cell former = ghost.statements.getFirst().claim().support().asKey(speaker.key, place);
+        Cell chosen = heir.claim().cell(column);
+        boolean isAsItWas = former.namesItsParent()
+                ? parent.any(former.parent()::has)
+                : key.get(place).equals(former.value());
         if (key.equals(speaker.key)
-                || !parent.any(former.parent()::has)
-                || (heir.claim().cell(column) instanceof Cell chosen
-                        && chosen.age().equals(ghost.left))) {
+                || (chosen == null ? !isAsItWas : chosen.age().equals(ghost.left))) {
             return;
         }
         ghost.patches.stream()
                 .filter(patch -> !patch.is(Claim.LATE))
                 .flatMap(patch -> Stream.ofNullable(patch.cell(column)))
                 .filter(move -> move.verb() == Cell.Verb.CORRECTION
-                        && move.namesItsParent()
-                        && move.age().isBefore(ghost.left))
+                        && move.namesItsParent() == former.namesItsParent()
+                        && move.age().isBefore(ghost.left)
+                        && (isAsItWas
+                                || move.age().isAfter(requireNonNull(chosen).age())))
                 .filter(move -> move.value().equals(value) || !move.parent().any(parent::has))
                 .max(Comparator.comparing(Cell::age).thenComparingInt(Cell::hashCode))
                 .map(move -> move.with(

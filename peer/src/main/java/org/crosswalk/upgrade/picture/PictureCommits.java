@@ -92,7 +92,7 @@ final class PictureCommits {
         batch.keep();
         clock.clock = Math.max(state.clock, coreClock);
         Tau stamp = stamps.forTransaction(wallMs);
-        new TypedTransaction(stamp.clock(), sheet.takeEdits(stamp.clock()), accepted.memo()).save(batch);
+        new TypedTransaction(stamp.clock(), sheet.takeEdits(plan, stamp.clock()), accepted.memo()).save(batch);
         Signatures.put(stamp.clock(), accepted.signature(), batch);
         if (accepted.memo() instanceof Memo memo) {
             var _ = LogWriter.putAnswer(batch, stamp, memo);

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Plan;
+import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,8 @@ final class PictureDraft {
     private final Set<Integer> typed = new TreeSet<>();
     private PictureRow row;
     private boolean isDeleted;
+    /** The action of a foreign key has changed it. */
+    boolean isActedOn;
 
     PictureDraft(Table table, @Nullable PictureRow base, PictureRow row) {
         this.table = table;
@@ -54,9 +58,12 @@ final class PictureDraft {
     }
 
     /** The net result. What has only followed a placeholder is left to the core. */
-    List<RowEdit> edits() {
+    List<RowEdit> edits(Plan plan) {
         List<RowEdit> edits = new ArrayList<>(2);
         boolean isMoved = base != null && isInserted();
+        if (base != null && isMoved && !isDeleted && !base.isOwn() && keepsItsAuthor(plan.rel(table.name()))) {
+            return List.of(ofBase(RowEdit.Kind.CORRECTION, base, Maps.toMap(typed, row.values()::get)));
+        }
         if (base != null && (isDeleted || isMoved)) {
             edits.add(ofBase(!isDeleted && base.isOwn() ? RowEdit.Kind.LEAVE : RowEdit.Kind.DELETE, base, Map.of()));
         }
@@ -76,6 +83,11 @@ final class PictureDraft {
             edits.add(ofBase(base.isOwn() ? RowEdit.Kind.UPDATE : RowEdit.Kind.CORRECTION, base, cells));
         }
         return edits;
+    }
+
+    /** As in the core, a new key for another peer's exam is a correction. A parent is entered anew, and so are the children that it takes along. */
+    private boolean keepsItsAuthor(Rel rel) {
+        return rel.naming() == null && rel.canBeRekeyed() && !rel.isParent && !isActedOn;
     }
 
     private boolean showsDefault(int column) {

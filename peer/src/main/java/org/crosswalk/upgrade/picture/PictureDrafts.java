@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Value;
 import org.crosswalk.upgrade.picture.PictureRows.Place;
@@ -32,9 +33,9 @@ final class PictureDrafts {
     }
 
     /** Their net results. New rows are then dated with this clock. An update shows its author nothing more of others. */
-    List<RowEdit> takeEdits(long clock) {
+    List<RowEdit> takeEdits(Plan plan, long clock) {
         List<RowEdit> edits = new ArrayList<>();
-        drafts.forEach(draft -> edits.addAll(draft.edits()));
+        drafts.forEach(draft -> edits.addAll(draft.edits(plan)));
         shown.values().stream()
                 .filter(PictureDraft::isInserted)
                 .toList()

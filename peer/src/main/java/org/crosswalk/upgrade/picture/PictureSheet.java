@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.request.Expectations;
@@ -92,9 +93,9 @@ final class PictureSheet implements VisibleRows {
     }
 
     /** What is to be logged under this clock. */
-    List<RowEdit> takeEdits(long clock) {
+    List<RowEdit> takeEdits(Plan plan, long clock) {
         List<RowEdit> edits = new ArrayList<>(fills);
-        edits.addAll(drafts.takeEdits(clock));
+        edits.addAll(drafts.takeEdits(plan, clock));
         return edits.stream().map(spellings::respell).toList();
     }
 
@@ -276,6 +277,7 @@ final class PictureSheet implements VisibleRows {
                     throw PictureRules.stillRefers(table, reference, was);
                 } else if (drafts.find(table, key) instanceof PictureDraft child) {
                     actedOn.add(new Place(table.name(), key));
+                    child.isActedOn = true;
                     act(child, reference, next);
                 }
             }

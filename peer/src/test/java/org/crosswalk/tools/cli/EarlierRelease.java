@@ -21,7 +21,8 @@ enum EarlierRelease {
     FORMAT_13("57ca0f9c"),
     FORMAT_14("ddbad5c7"),
     FORMAT_15("7673e4d9"),
-    FORMAT_16("3925fc24");
+    FORMAT_16("3925fc24"),
+    FORMAT_17("518cc288");
 
     private final String commit;
 

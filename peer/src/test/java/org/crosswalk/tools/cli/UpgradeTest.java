@@ -44,7 +44,8 @@ import org.junit.jupiter.params.provider.EnumSource;
             "FORMAT_13",
             "FORMAT_14",
             "FORMAT_15",
-            "FORMAT_16"
+            "FORMAT_16",
+            "FORMAT_17"
         })
 class UpgradeTest {
     private static final List<String> PEERS = List.of("west", "laptop", "south", "north");
@@ -187,7 +188,8 @@ class UpgradeTest {
                                     FORMAT_13,
                                     FORMAT_14,
                                     FORMAT_15,
-                                    FORMAT_16 -> List.of();
+                                    FORMAT_16,
+                                    FORMAT_17 -> List.of();
                         });
     }
 
