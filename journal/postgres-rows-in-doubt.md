@@ -12,6 +12,9 @@ each ended both directions over one regrade. One tester's script reported that a
 
 The price is that a newcomer who has all the texts and dates of the row whose number he gets counts as that row, also if his credits differ.
 
+A tester broke both rules within ten minutes. A table that was loaded with a sequence of its own gave a newcomer the same id, so the sequence must be the old one, and not restarted.
+Two students differed only in their national ids. So wide integers and `UNIQUE` values tell too, any value does if the number is the only text, and a value that one row alone had must not turn up under another name.
+
 ## Holding only the rest
 
 Only the option in bold was built.
@@ -22,6 +25,9 @@ Only the option in bold was built.
 | Send the guess, and list it | The host's notes would be on the wrong student until somebody looks |
 | **Leave the bases of those rows as they were** | No guess is stored. A commit in the log that touches such a row or its children is listed and skipped, an arrival is held, and the next comparison sees all of it afresh |
 
-A commit stays whole, so one that changes all students waits for the one in doubt, and is then found by a comparison. That is run again only at a start of `attach`, or when another is due, since it reads all rows.
+At first all other differences of the comparison were sent. The tester moved a fee from the doubtful row to another in the reload, and the other campus showed it twice. `xmin` was considered for telling the commits apart,
+but it names only a row's last writer, and none of a delete. So by default all that the comparison has found waits, while unchanged rows flow both ways. `--in-parts`, which already means that rows need not show together, holds only the doubtful ones.
+
+A later commit stays whole too, so one that changes all students waits for the one in doubt, and is then found by a comparison. That is run again only at a start of `attach`, or when another is due, since it reads all rows.
 
 `AttachedWithoutTheLogTest` has the cases. Its older tests expected the end of `attach`, and now expect the listed doubt, with the same rows at the other campus.

@@ -45,7 +45,7 @@ final class AttachCommand implements Callable<Integer> {
     @Option(
             names = "--in-parts",
             description =
-                    "Send a commit of over 100,000 rows or 50 MB as several transactions. Another campus may hold some and show the rest.")
+                    "Send a commit of over 100,000 rows or 50 MB as several transactions, and a reload without its rows in doubt. Another campus may hold some and show the rest.")
     private boolean sendsInParts;
 
     @Override

@@ -25,12 +25,21 @@ final class Alterations {
               least(age, (SELECT min(least(age(xmin), age_of_file)) FROM part WHERE root = prrelid)) FROM shared
             UNION ALL SELECT prrelid, 'tableoid', concat_ws(' ', 'partitions', prrelid, oid, xmin,
                 ARRAY(SELECT (inhrelid, xmin::text) FROM part WHERE root = prrelid ORDER BY inhrelid)),
-              least(age, (SELECT min(age(xmin)) FROM part WHERE root = prrelid)) FROM shared""";
+              least(age, (SELECT min(age(xmin)) FROM part WHERE root = prrelid))
+            FROM shared
+            UNION ALL SELECT prrelid, 'ctid', concat_ws(' ', 'sequences', array_agg((s.oid, pg_relation_filenode(s.oid)) ORDER BY s.oid)), NULL
+            FROM shared JOIN LATERAL (
+              SELECT refobjid AS oid FROM pg_attrdef JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = pg_attrdef.oid WHERE adrelid = prrelid
+              UNION SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refobjid = prrelid AND deptype = 'i') d ON true
+            JOIN pg_class s ON s.oid = d.oid AND relkind = 'S' GROUP BY prrelid""";
 
     private static final String WHOLE_TABLE = "";
 
     /** The same without the partitions' files. No column can have this name. */
     private static final String PARTITIONS = "tableoid";
+
+    /** Those that its columns draw from, whichever table has its name by now. A RESTART gives one a new file. No column can have this name. */
+    private static final String SEQUENCES = "ctid";
 
     private final SetMultimap<Long, String> unaltered = HashMultimap.create();
     private final Installation installation;
@@ -79,7 +88,7 @@ final class Alterations {
 
     /** For the rest of the log. */
     KeyTrail newTrail() {
-        return new KeyTrail(Maps.transformValues(installation.tables(), shared -> {
+        KeyTrail trail = new KeyTrail(Maps.transformValues(installation.tables(), shared -> {
             if (!unaltered.containsEntry(shared.oid(), WHOLE_TABLE)) {
                 return unaltered.containsEntry(shared.oid(), PARTITIONS) && !alters(shared, shared.key())
                         ? KeyTrail.Certainty.UNLESS_EMPTIED
@@ -92,6 +101,10 @@ final class Alterations {
                     ? KeyTrail.Certainty.KEYS_AND_NAMES_ALTERED
                     : KeyTrail.Certainty.KEYS_ALTERED;
         }));
+        installation.tables().values().stream()
+                .filter(shared -> unaltered.containsEntry(shared.oid(), SEQUENCES))
+                .forEach(trail::noteSameSequences);
+        return trail;
     }
 
     private boolean alters(SharedTable shared, Iterable<Integer> columns) {

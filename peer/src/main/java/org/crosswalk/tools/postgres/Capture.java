@@ -136,7 +136,7 @@ final class Capture implements Lane {
                 trail.noteTruncated(shared.table().name());
             }
         }
-        inDoubt.clear();
+        inDoubt.clear(consents.contains(Consent.IN_PARTS));
         Pairing pairing = new Pairing(
                 session, shared -> shared, shared -> Pairing.inPostgres(shared, trail.wasTruncated(shared)), trail);
         Differences differences = new Differences(session, installation, pairing);

@@ -4,7 +4,7 @@ package org.crosswalk.tools.postgres;
 public enum Consent {
     /** A comparison goes by the rows' names, also where their values or ids speak against that. */
     PAIR_BY_NAMES,
-    /** What is too large for one transaction goes as several, of which another campus or this database may hold some and show the rest. */
+    /** What is too large for one transaction, or has a row in doubt, goes as several, of which another campus or this database may hold some and show the rest. */
     IN_PARTS;
 
     static IllegalArgumentException toPartsIsLacking(String cause) {

@@ -197,7 +197,7 @@ final class Differences {
 
     private void add(List<RowChange> piece, Reader reader) throws SQLException, IOException, InterruptedException {
         boolean isChange = !piece.stream().allMatch(RowChange::isEmpty);
-        if (isChange && inDoubt != null && inDoubt.takeIn(piece)) {
+        if (isChange && inDoubt != null && inDoubt.takeInDifferences(piece)) {
             if (!isScouting) {
                 inDoubt.leaveOut(Changes.of(piece));
             }

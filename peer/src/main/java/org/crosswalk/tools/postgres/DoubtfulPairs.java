@@ -3,6 +3,7 @@ package org.crosswalk.tools.postgres;
 import static org.crosswalk.tools.postgres.Pairing.each;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.crosswalk.model.network.Table;
 import org.crosswalk.model.value.Type;
 import org.crosswalk.model.value.Value;
@@ -33,7 +35,7 @@ final class DoubtfulPairs {
               FROM %9$s p WHERE NOT by_trail)
             """;
 
-    /** Values stand for a person only if no other row had just those, and a text is among them. */
+    /** Values stand for a person only if no other row had just those, and a text is among them if the table has any. */
     private static final String VALUES_UNDER_ANOTHER_NAME = """
             SELECT a.*, b.*, format('has values of %%s under %%s', a.old_name, b.new_name) AS doubt FROM p a
               JOIN (SELECT *, count(*) OVER (PARTITION BY new_sign) AS alike FROM p WHERE has_new) b ON b.new_sign = a.old_sign AND alike = 1
@@ -55,6 +57,8 @@ final class DoubtfulPairs {
               WHEN t%4$d IS NULL THEN %5$b AND EXISTS (SELECT FROM %3$s other WHERE v%4$d IS NULL)
               ELSE %6$b AND has_other_values
               END""";
+
+    private static final Pattern WIDE_INTEGERS = Pattern.compile("bigint|numeric\\(\\d\\d+,0\\)");
 
     private final Outbox outbox;
     private final Session session;
@@ -79,7 +83,7 @@ final class DoubtfulPairs {
     /** Its rows have ids beside their names, and nothing is known to have given those anew. */
     private final boolean keepsItsIds;
 
-    /** The same, and no log is missing that could have told of a reload. So it has only been copied, or taken out of the log for a while. */
+    /** The same, and neither its log nor its sequences tell of a reload. So it has only been copied, or taken out of the log for a while. */
     private final boolean idsSettle;
 
     /** False if only ALTER COLUMN has changed its keys, and the log has no delete. */
@@ -90,7 +94,7 @@ final class DoubtfulPairs {
     private @Nullable SetMultimap<RowKey, String> ownTransactions;
     private final RowsInDoubt inDoubt;
 
-    /** Those of the rest that may tell one person from another. A grade or a number of credits does not. */
+    /** Those of the rest that may tell one person from another. A grade or a number of credits does not, but a national id does. */
     private final List<Integer> telling;
 
     /** @param pairs see {@link Pairing#pairs} */
@@ -124,18 +128,27 @@ final class DoubtfulPairs {
                 .filter(i -> hasANameOfItsOwn
                         && shared.table().columns().get(i).type().kind() == Type.Kind.TEXT)
                 .toList();
-        telling = rest.stream()
-                .filter(i -> texts.contains(i)
-                        || shared.table().columns().get(i).type().kind() == Type.Kind.DATE)
-                .toList();
+        telling = rest.stream().filter(this::mayTell).toList();
         KeyTrail.Certainty certainty = trail.certainty(shared.table().name());
         keepsItsIds = naming.isDrawn()
                 && !naming.names().isEmpty()
                 && !trail.wasTruncated(shared)
                 && certainty == KeyTrail.Certainty.NONE;
-        idsSettle = keepsItsIds && trail.isWhole(shared);
+        idsSettle = keepsItsIds && trail.hasSameSequences(shared);
         lacksTheLog = certainty == KeyTrail.Certainty.NONE;
         mayHaveLostRows = lacksTheLog || certainty.followsKeys();
+    }
+
+    /** Of a student who has a number and no name, any other value may be all that says who she is. */
+    private boolean mayTell(int column) {
+        Table table = shared.table();
+        boolean hasOnlyANumber = texts.isEmpty()
+                && name.stream().anyMatch(i -> table.columns().get(i).type().kind() == Type.Kind.TEXT);
+        return hasOnlyANumber
+                || texts.contains(column)
+                || table.columns().get(column).type().kind() == Type.Kind.DATE
+                || WIDE_INTEGERS.matcher(shared.columns().get(column).type()).matches()
+                || Iterables.contains(Iterables.concat(table.uniques()), column);
     }
 
     void findAll() throws SQLException, IOException {
@@ -144,6 +157,9 @@ final class DoubtfulPairs {
         }
         if (!texts.isEmpty() && rest.size() > 1) {
             findValuesUnderAnotherName(rest);
+        }
+        for (int number : hasANameOfItsOwn && texts.isEmpty() && mayHaveLostRows ? rest : List.<Integer>of()) {
+            findValuesUnderAnotherName(List.of(number));
         }
         if (keepsItsIds) {
             find(rest, ID_UNDER_A_NEW_NAME);
@@ -166,7 +182,11 @@ final class DoubtfulPairs {
                 each(name, i -> "t" + i),
                 each(sign, i -> "v" + i),
                 each(sign, i -> "t" + i),
-                each(sign.stream().filter(texts::contains).toList(), i -> "v" + i + "::text"),
+                each(
+                        sign.stream()
+                                .filter(i -> texts.isEmpty() || texts.contains(i))
+                                .toList(),
+                        i -> "v" + i + "::text"),
                 pairs,
                 each(sign, i -> "v" + i + "::text"),
                 each(sign, i -> "t" + i + "::text"));
@@ -189,7 +209,7 @@ final class DoubtfulPairs {
     }
 
     /**
-     * Unless the log has paired it, a row with any other text or date may be somebody else: a newcomer can share a text with the row whose number he
+     * Unless the log has paired it, a row with any other value that tells may be somebody else: a newcomer can share a text with the row whose number he
      * gets, and a reload can give him its id. A delete and an insert mix nobody up, so they count only where the peer has something for the row
      * that the database has not seen.
      */

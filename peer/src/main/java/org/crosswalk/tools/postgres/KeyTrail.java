@@ -36,8 +36,8 @@ final class KeyTrail {
     private final Map<String, Certainty> certainties;
     private final Set<String> truncated = new HashSet<>();
 
-    /** The tables of which the log has all truncations since their rows were last known. */
-    private final Set<String> whole;
+    /** The tables whose sequences have gone on since their rows were last known, so that a reload would have drawn other ids. */
+    private final Set<String> withSameSequences = new HashSet<>();
 
     private final SetMultimap<String, List<Value>> vacated = HashMultimap.create();
 
@@ -47,7 +47,6 @@ final class KeyTrail {
     /** @param certainties by the peer's names of the tables */
     KeyTrail(Map<String, Certainty> certainties) {
         this.certainties = new HashMap<>(certainties);
-        whole = new HashSet<>(certainties.keySet());
     }
 
     /** @param next null if the row is deleted */
@@ -97,12 +96,16 @@ final class KeyTrail {
 
     /** For a table with rows that an earlier comparison has left in doubt. */
     void noteDoubts(String table) {
-        whole.remove(table);
+        withSameSequences.remove(table);
         noteUnknown(table);
     }
 
-    boolean isWhole(SharedTable shared) {
-        return whole.contains(shared.table().name());
+    void noteSameSequences(SharedTable shared) {
+        withSameSequences.add(shared.table().name());
+    }
+
+    boolean hasSameSequences(SharedTable shared) {
+        return withSameSequences.contains(shared.table().name());
     }
 
     boolean wasTruncated(SharedTable shared) {

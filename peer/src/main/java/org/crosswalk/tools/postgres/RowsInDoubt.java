@@ -23,8 +23,10 @@ import org.crosswalk.model.value.Value;
 final class RowsInDoubt {
     static final String WAITS = "it has to do with a row that is in doubt";
 
+    private static final int MOST_CHANGES = 100_000;
+
     private static final String ADVICE = """
-            No log says which row is which, so they wait in crosswalk.held while all others go on. \
+            No log says which row is which, so they wait in crosswalk.held while attach goes on. \
             Put those rows back as the copies in the schema crosswalk have them, start attach again, and then make the change again. \
             If no key or UNIQUE value has been corrected or given to another row, run attach once with --pair-by-names instead""";
 
@@ -36,8 +38,11 @@ final class RowsInDoubt {
 
     private final List<Changes> leftOut = new ArrayList<>();
 
+    private boolean mayBeParted;
+
     RowsInDoubt(Session session, Installation installation) throws SQLException, IOException {
         this.session = session;
+
         for (String held : session.texts("SELECT changes FROM crosswalk.held WHERE refused_by = 'attach'")) {
             ChangeJson.read(held, installation).forEach(changes -> keys.addAll(changes.keys()));
         }
@@ -60,8 +65,13 @@ final class RowsInDoubt {
         return keys.stream().anyMatch(key -> key.table().equals(shared.table().name()));
     }
 
-    /** Before a comparison, which looks at them again. */
-    void clear() throws SQLException {
+    /**
+     * Before a comparison, which looks at them again.
+     *
+     * @param mayBeParted otherwise a doubt holds all that it finds, since nothing says which differences were one commit
+     */
+    void clear(boolean mayBeParted) throws SQLException {
+        this.mayBeParted = mayBeParted;
         keys.clear();
         session.run("DELETE FROM crosswalk.held WHERE refused_by = 'attach'");
     }
@@ -88,17 +98,23 @@ final class RowsInDoubt {
     }
 
     /** Tells whether these changes have to wait. Their rows are then in doubt too. */
-    boolean takeIn(List<RowChange> changes) {
-        boolean waits = concern(changes);
+    boolean takeInDifferences(List<RowChange> changes) {
+        return takeIn(changes, concern(changes) || (!mayBeParted && !doubts.isEmpty()));
+    }
+
+    private boolean takeIn(List<RowChange> changes, boolean waits) {
         if (waits) {
             changes.stream().flatMap(RowChange::keys).forEach(keys::add);
         }
         return waits;
     }
 
-    /** Some differences that {@link #takeIn} has taken. */
+    /** Some differences that {@link #takeInDifferences} has taken. */
     void leaveOut(Changes piece) {
         leftOut.add(piece);
+        if (leftOut.size() > MOST_CHANGES) {
+            throw new IllegalArgumentException(reason() + ". It has ended, since too many changes would have to wait");
+        }
     }
 
     /** Lists what the comparison has left out. Gives the words for the administrator, if there is any. */
@@ -106,18 +122,28 @@ final class RowsInDoubt {
         if (doubts.isEmpty()) {
             return Optional.empty();
         }
-        String reason =
-                "%s; rows in doubt: %d. %s".formatted(doubts.values().iterator().next(), doubts.size(), ADVICE);
+        String reason = reason();
         list(reason, leftOut);
         doubts.clear();
         leftOut.clear();
         return Optional.of(reason);
     }
 
+    private String reason() {
+        return "%s; rows in doubt: %d. %s%s"
+                .formatted(
+                        doubts.values().iterator().next(),
+                        doubts.size(),
+                        ADVICE,
+                        mayBeParted
+                                ? ""
+                                : ". All other changes that this comparison has found wait with them, unless attach has --in-parts");
+    }
+
     /** Tells whether a commit in the log has to wait, and lists it if so. The bases have these of its rows. */
     boolean holdBack(List<Slot.Write> writes, Map<RowKey, List<Value>> bases) throws SQLException {
         List<RowChange> changes = keys.isEmpty() ? List.of() : Lists.transform(writes, write -> sketch(write, bases));
-        if (!takeIn(changes)) {
+        if (!takeIn(changes, concern(changes))) {
             return false;
         }
         list(WAITS, Lists.transform(changes, change -> Changes.of(List.of(change))));
