@@ -6,6 +6,6 @@
 
 **Cause.** The commit's saved job ran its speakers on through the edition, and sent that in its own wave.
 
-**Fix.** It goes in the edition's wave. That is known only in the heap, and not for what a dropped text takes back.
+**Fix.** It goes in the edition's wave. That is not so for what a dropped text takes back. At first only the heap knew that wave, so a restart showed two scales again, as a tester saw during an upgrade. It is now stored.
 
-**Test.** `NewScaleTest.alsoWhileALargeTransactionIsOnItsWayOut`.
+**Test.** `NewScaleTest.alsoWhileALargeTransactionIsOnItsWayOut` and `alsoIfItsSourceRestartsMeanwhile`.

@@ -29,6 +29,26 @@ class NewScaleTest {
     }
 
     @Test
+    void alsoIfItsSourceRestartsMeanwhile() {
+        int exams = 6_000;
+        Story story = new Story(copy("north", "west"));
+        story.commit("north", sheet(story, exams, "ada")).settle();
+        long step = story.host("west").engine().lastStep();
+
+        story.commit("north", sheet(story, exams / 2, "bo")).host("north").kill();
+
+        story.without("north").apply(STARRED.formatted("g || '*'"));
+        story.host("north").redefine(story.network());
+        story.host("north").start();
+        story.host("north").kill();
+        story.start("north");
+
+        assertThat(story.host("west").engine().steps(step + 1, 1).orElseThrow())
+                .map(Step::size)
+                .containsExactly((long) exams);
+    }
+
+    @Test
     void aRowWhoseRegradeIsHeldKeepsItsGradeOnTheNewScale() {
         Story story =
                 new Story(copy("north", "west")).put("north", "exam", "e1", "A").put("north", "exam", "e2", "A");
