@@ -44,7 +44,7 @@ final class Sequel {
         random = new SplittableRandom(seed);
     }
 
-    /** None if the scenario fails, is large, or leaves a peer that is not ready. */
+    /** None if the scenario fails, is large, or leaves a peer that is not ready. If an engine fails, this does, with the edits so far. */
     static List<String> of(Scenario scenario, long seed) throws IOException {
         Network network = scenario.virtualNetwork();
         if (network.peers().size() > MOST_PEERS) {
@@ -59,7 +59,15 @@ final class Sequel {
         }
         Sequel sequel = new Sequel(backend, seed);
         backend.cluster().runUntilQuiet();
-        return sequel.canGoOn() ? sequel.write() : List.of();
+        try {
+            return sequel.canGoOn() ? sequel.write() : List.of();
+        } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError(
+                    sequel.lines.stream()
+                            .filter(line -> !line.matches("\\w+ (shows|holds) .*"))
+                            .collect(joining("\n", "", "\n" + e)),
+                    e);
+        }
     }
 
     private boolean canGoOn() {

@@ -92,7 +92,13 @@ public final class UpgradeCommand implements Callable<Integer> {
         }
         int lines = text.size();
         long seed = 31 * sequel + name.hashCode();
-        text.addAll(Sequel.of(new Scenario(file), seed));
+        try {
+            text.addAll(Sequel.of(new Scenario(file), seed));
+        } catch (AssertionError e) {
+            counts.merge(Verdict.FAILED, 1, Integer::sum);
+            System.out.print("FAILED " + name + " without any upgrade\n"
+                    + String.valueOf(e.getMessage()).indent(5));
+        }
         Recording whole = OldPlaying.record(loader, name, text, lines);
         // One point at random, and the last, which is where the releases part if they do.
         List<Recording.Point> points = whole.points();

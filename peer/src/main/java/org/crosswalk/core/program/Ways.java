@@ -39,7 +39,7 @@ public final class Ways {
                 home,
                 (_, between) -> between.stream().anyMatch(Hop::stays)
                         && between.stream()
-                                .noneMatch(hop -> hop.text.fate() == Fate.IN_FORCE
+                                .noneMatch(hop -> hop.stays()
                                         && mappings.contains(hop.text.mapping().name())));
     }
 

@@ -21,6 +21,9 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.crosswalk.core.program.Atlas;
+import org.crosswalk.core.program.Fate;
+import org.crosswalk.core.program.Version;
 import org.crosswalk.model.network.FirstDefaults;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Network;
@@ -268,11 +271,25 @@ public record DefinitionChange(Network before, Network after) {
                 first.addAll(heads);
             }
         }
+        keptOfRetiredPeers().forEach(mapping -> first.addAll(names(mapping.target(), mapping.head())));
         TreeSet<String> reached = new TreeSet<>();
         Traverser.<String>forGraph(feeds::get).breadthFirst(first).forEach(reached::add);
         reached.removeIf(table -> !after.peers().containsKey(peerOf(table)));
         rechecks().stream().flatMap(this::tablesOf).forEach(reached::add);
         return reached;
+    }
+
+    /** The mappings of earlier editions whose rows were kept, and go if their source is retired without its rows. */
+    public List<Mapping> keptOfRetiredPeers() {
+        Set<String> retired = peers().removed();
+        return retired.isEmpty()
+                ? List.of()
+                : Atlas.of(before).numbers.texts().stream()
+                        .map(List::getLast)
+                        .filter(text -> text.fate() == Fate.KEPT)
+                        .map(Version::mapping)
+                        .filter(mapping -> retired.contains(mapping.source()))
+                        .toList();
     }
 
     /** The other tables of the peers that it reaches. A hold takes a whole transaction, and a placeholder brings its parent. */

@@ -44,6 +44,7 @@ public final class Removals {
         return Stream.of(
                         uncovered(change, change.mappings().removed()),
                         uncovered(change, change.mappings().changed()),
+                        change.keptOfRetiredPeers().stream().map(Mapping::name),
                         change.before().mappings().stream()
                                 .filter(old -> !change.staying().containsAll(ends(old)))
                                 .map(Mapping::name))

@@ -54,6 +54,28 @@ public final class Retirements {
         }
     }
 
+    /** Only what has arrived can be kept. A peer that does not answer may never do so again, and so is not waited for. */
+    public static void requireAllHasArrived(Path folder, DefinitionChange change) {
+        for (String retired : change.peers().removed()) {
+            for (Status.Link link : linksOf(folder, change.before().peer(retired))) {
+                if (link.backlog() > 0 && change.staying().contains(link.peer())) {
+                    throw new IllegalArgumentException(
+                            ("nothing was changed, since %1$s has edits that %2$s has not got, and those would be lost."
+                                            + " Let the two connect, and apply again. To go without those edits, stop %1$s first")
+                                    .formatted(retired, link.peer()));
+                }
+            }
+        }
+    }
+
+    private static List<Status.Link> linksOf(Path folder, Peer peer) {
+        try {
+            return PeerClient.reach(folder, peer).status().links();
+        } catch (IOException _) {
+            return List.of();
+        }
+    }
+
     private static boolean recoversWithRowsOf(String source, Path folder, Peer peer) {
         try {
             Status status = PeerClient.reach(folder, peer).status();

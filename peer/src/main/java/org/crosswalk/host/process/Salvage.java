@@ -73,8 +73,10 @@ public final class Salvage {
             throw new IOException(to + " exists already; name a new folder");
         }
         Network alone = onLoopback(network);
-        Path work = PrivateFiles.createFolder(to.resolve(".copy"));
+        Path work = to.resolve(".copy");
+        // First, so that a refusal leaves no folder in the way of the next try.
         try (DataFolder original = DataFolder.open(data, name)) {
+            PrivateFiles.createFolder(work);
             if (!applied.digest().isEmpty()) {
                 // The log is read with the defaults that it knows of.
                 applied.copyTo(work);

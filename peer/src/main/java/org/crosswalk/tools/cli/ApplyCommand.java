@@ -101,6 +101,7 @@ final class ApplyCommand implements Callable<Integer> {
         if (keepsRows) {
             Removals.requireAllCanStay(change);
             Retirements.requireNoneIsBeingRecoveredFrom(network.folder, change);
+            Retirements.requireAllHasArrived(network.folder, change);
             applied.requireBroughtEditionsDropNothing();
         } else if (!dropsRows) {
             Removals.requireNone(change);

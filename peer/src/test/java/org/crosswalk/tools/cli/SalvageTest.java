@@ -67,6 +67,14 @@ class SalvageTest {
     }
 
     @Test
+    void aRefusalLeavesNothingInTheWayOfTheNextTry() throws Exception {
+        assertThat(run(1, "salvage", site.net(), "south", folder.resolve("out"), "--data", site.data()))
+                .contains("in use");
+
+        assertThat(salvage()).contains("0 rows of exam");
+    }
+
+    @Test
     void theFolderOfUpWillDo() throws Exception {
         site.settle();
         site.kill("south");
