@@ -197,7 +197,8 @@ final class RowReader {
         try {
             Value value = Guard.read(row.cells().get(index), options.nullText());
             if (guardedColumns.contains(position)
-                    && Guard.trim(row.cells().get(index)) instanceof String cell
+                    && row.cells().get(index) instanceof String cell
+                    && cell.equals(Guard.trim(cell))
                     && Guard.isApostropheAndFigures(cell)) {
                 // A doubled one is that of an export.
                 if (!cell.startsWith("''") && withApostrophes.containsEntry(position, new Value.Text(cell))) {

@@ -209,6 +209,12 @@ class ImportChecksTest extends WithRegistry {
                 exchange.getResponseBody().write("{\"results\": [{\"rows\": []}]}".getBytes(UTF_8));
             }
         });
+        api.createContext("/v1/births", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("{\"births\": [null, null]}".getBytes(UTF_8));
+            }
+        });
         api.start();
         return api;
     }

@@ -55,7 +55,7 @@ class ImportWrappingsTest extends WithOwnNetwork {
 
     @Test
     void anApostropheThatIsPartOfANumberOutlastsAnExport() throws Exception {
-        registry.ok("sql", "north", "INSERT INTO student VALUES ('''007', 2, '''68')");
+        registry.ok("sql", "north", "INSERT INTO student VALUES ('''007', 2, '''68'), ('S9', 2, '68 ')");
         Path file = scratch.resolve("export.csv");
         registry.ok("export", "north", "student", file);
 
