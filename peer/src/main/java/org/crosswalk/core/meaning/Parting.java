@@ -49,7 +49,9 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
             } else if (staying.size() == 0 && byNewKey(entries).size() > 1) {
                 byNewKey(entries).forEach(some -> parted.add(row.only(some, some)));
             } else if (staying.size() == 0) {
-                parted.add(row.only(row.births.only(birth -> !back.has(birth) || !isEntry(birth)), entries));
+                parted.add(row.only(
+                        row.births.only(birth -> !back.has(birth) || !isEntry(birth) || isPartOf(row, birth)),
+                        entries));
             } else {
                 parted.add(row.only(row.births.only(birth -> !renamed.has(birth)), staying));
                 // One that had left may come back with a correction.
@@ -62,6 +64,14 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
             }
         }
         return parted;
+    }
+
+    /** Whether a support has been in the row all along as a part of an entry, as a thesis is in a student who has it as a column. */
+    private static boolean isPartOf(Life row, Tau birth) {
+        return row.isLive()
+                && row.statements.stream()
+                        .anyMatch(part -> part.claim().birth().equals(birth)
+                                && !row.birthOf(part).equals(birth));
     }
 
     /** Those that corrections take to one key are together. All are, unless each has a correction of its own. */
