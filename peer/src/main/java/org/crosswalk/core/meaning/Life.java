@@ -34,6 +34,8 @@ public final class Life {
     List<Mark> marks = List.of();
     /** The NULLs of others that this peer has accepted. They also end what it has typed under the row's earlier keys. */
     List<Erasure> clearings = List.of();
+    /** See {@link EndedRows#of}. */
+    List<Erasure> endedRows = List.of();
     /** It was deleted here, as opposed to having lost its support. */
     boolean isDeleted;
     /** When that was. It has left again since, if an insert that had brought it back was undone. */
@@ -385,6 +387,7 @@ public final class Life {
                 || !deletedAt.equals(other.deletedAt)
                 || isDead != other.isDead
                 || !clearings.equals(other.clearings)
+                || !endedRows.equals(other.endedRows)
                 || isHidden != other.isHidden
                 || (rel.naming == null
                         && rel.key.length == 1

@@ -1,0 +1,42 @@
+package org.crosswalk.core.meaning;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.Spot;
+import org.crosswalk.core.program.Target;
+import org.crosswalk.model.network.Table;
+
+/** Where a row at one peer is a cell at the next, as a sitting is on a card, the delete of the row and a NULL in the cell are one edit. */
+final class RowsAsCells {
+    private RowsAsCells() {}
+
+    /** Whether the delete of a body atom's row clears this column. That row is only a part of the head's, and is there only for its values. */
+    static boolean clears(Derivation derivation, int atom, Target.Formula formula) {
+        Target target = derivation.target();
+        Rel part = derivation.row(atom).rel();
+        return target.roles[atom] == Target.Role.TWIN
+                && !target.combines
+                && !target.gathers
+                && !target.wholes.contains(atom)
+                && !target.atom.table().columns().get(formula.column()).notNull()
+                && formula.reads().stream().anyMatch(spot -> spot.atom() == atom && part.keyPlace[spot.column()] < 0)
+                && formula.reads().stream()
+                        .allMatch(spot -> spot.atom() == atom || target.roles[spot.atom()] != Target.Role.TWIN)
+                && part.isOnlyThereFor.stream().anyMatch(target.columnsReadOf(atom)::testBit);
+    }
+
+    /** Whether a NULL in this cell deletes the head's row. That row is a part which has nothing but this value, and cannot be without it. */
+    static boolean deletes(Target target, Spot cell, Target.Formula formula) {
+        Table table = target.atom.table();
+        return cell.atom() == target.anchor
+                && target.needed.equals(List.of(cell.column()))
+                && !target.gathers
+                && !target.combines
+                && (!target.rivals.isEmpty() || table.key().stream().anyMatch(key -> Rule.isReference(table, key)))
+                && table.columns().get(formula.column()).notNull()
+                && IntStream.range(0, table.columns().size())
+                        .allMatch(column ->
+                                column == formula.column() || table.key().contains(column));
+    }
+}
