@@ -56,6 +56,18 @@ class UpgradePointTest {
                 .containsExactly(Verdict.SAME);
     }
 
+    static List<Path> recordingsOfFormat17() throws IOException {
+        return Recording.filesIn(FOLDER.resolve("518cc288"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("recordingsOfFormat17")
+    void anEditFindsItsRowThoughFormat17GaveThatAnotherBirth(Path file) throws IOException {
+        assertThat(new UpgradeJudge(Recording.read(file)).judge(UpgradePoint.Moment.AT_REST))
+                .extracting(UpgradeJudge.Result::verdict)
+                .containsOnly(Verdict.SAME);
+    }
+
     /** Such a swap is refused now, so only an old log has one, and the judge cannot retype it. */
     @Test
     void aSwapThatAHostMadeInOneTransactionUnderFormat16Stands() throws IOException {
