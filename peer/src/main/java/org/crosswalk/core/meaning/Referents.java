@@ -261,7 +261,8 @@ final class Referents {
                     .map(statement -> new Image.Witness(child, statement))
                     .toList();
             List<Cell> cells = Merge.cell(rel, List.of(child), witnesses, column);
-            return cells.isEmpty() ? null : cells.getFirst();
+            // An accepted NULL leaves the edit in its cell, and that still names a parent.
+            return cells.isEmpty() || cells.getFirst().kind() == Cell.Kind.NULL ? null : cells.getFirst();
         }
         return life.statements.stream()
                 .filter(statement -> !statement.isOwnUnderACorrectedKey()
