@@ -1,0 +1,71 @@
+package org.crosswalk.core.meaning;
+
+import java.util.stream.IntStream;
+import org.crosswalk.core.program.Target;
+import org.crosswalk.model.network.Mapping.Term;
+
+/** Several supports may each give a part of one row, as a student and her thesis do. Each speaks only for the heads that read its part. */
+final class Parts {
+    private Parts() {}
+
+    static boolean leavesItToAnother(Target target, Image row, Image.Witness witness) {
+        return row.witnesses().size() > 1
+                && row.witnesses().stream()
+                        .filter(other -> other.part().equals(witness.part()))
+                        .anyMatch(other -> givesWhatIsNeeded(target, row, other, witness)
+                                || givesWhatIsRead(target, row.rel(), other, witness));
+    }
+
+    /** A match rests on the supports that give the cells without which there would be none. */
+    private static boolean givesWhatIsNeeded(Target target, Image row, Image.Witness one, Image.Witness other) {
+        return !target.needed.isEmpty()
+                && target.needed.stream().allMatch(column -> gives(row, one, column) && !gives(row, other, column));
+    }
+
+    private static boolean gives(Image row, Image.Witness witness, int column) {
+        return witness.statement().isOwn()
+                ? row.cells().get(column).stream()
+                        .anyMatch(cell -> cell.route().size() == 1 && cell.kind() != Cell.Kind.NULL)
+                : witness.claim().cell(column) instanceof Cell given && given.kind() != Cell.Kind.NULL;
+    }
+
+    /** Another peer's entry of the whole row speaks all the same, so that the two can part further on. */
+    private static boolean givesWhatIsRead(Target target, Rel rel, Image.Witness one, Image.Witness other) {
+        return !other.statement().isOwn()
+                && other.statement().isEntry()
+                && one.statement().isEntry()
+                && !saysAnythingFor(target, rel, other)
+                && saysAnythingFor(target, rel, one)
+                && one.claim().support().taint().equals(other.claim().support().taint())
+                && (Derivation.birthOfAnchor(target, one).equals(Derivation.birthOfAnchor(target, other))
+                        || isOnlyAPart(rel, other));
+    }
+
+    private static boolean saysAnythingFor(Target target, Rel rel, Image.Witness witness) {
+        for (Term term : target.rule.terms[target.anchor]) {
+            if (says(rel, witness, term.column())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isOnlyAPart(Rel rel, Image.Witness witness) {
+        return rel.standsForARow.stream().anyMatch(column -> says(rel, witness, column))
+                && IntStream.range(0, rel.width)
+                        .allMatch(column -> rel.standsForARow.get(column) || !says(rel, witness, column));
+    }
+
+    private static boolean says(Rel rel, Image.Witness witness, int column) {
+        return rel.keyPlace[column] < 0
+                && !rel.isName(column)
+                && witness.claim().cell(column) != null;
+    }
+
+    /** The birth of the row that a head makes of one column. It is that of the column's own row, and not of the one beside it that came first. */
+    static boolean keepsItsOwnBirth(Target target, Image.Witness witness) {
+        return target.readsARowsColumn
+                && witness.statement().isEntry()
+                && witness.claim().cell(target.needed.getFirst()) != null;
+    }
+}
