@@ -5,8 +5,8 @@ import org.crosswalk.core.program.Target;
 import org.crosswalk.model.network.Mapping.Term;
 
 /** Several supports may each give a part of one row, as a student and her thesis do. Each speaks only for the heads that read its part. */
-final class Parts {
-    private Parts() {}
+final class RowParts {
+    private RowParts() {}
 
     static boolean leavesItToAnother(Target target, Image row, Image.Witness witness) {
         return row.witnesses().size() > 1
