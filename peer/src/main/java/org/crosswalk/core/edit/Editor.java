@@ -71,6 +71,7 @@ public final class Editor implements VisibleRows {
     private Runnable appliedNumbers = () -> {}, shownNumbers = () -> {};
 
     private Predicate<Tau> isRefused = _ -> false;
+    private Tau heard = Tau.NONE;
     private boolean hasRun;
     private Edit.@Nullable Undo undo;
     private @Nullable OwnEvents events;
@@ -111,6 +112,11 @@ public final class Editor implements VisibleRows {
     /** At a laptop: says which of its transactions its campus has refused. */
     public void noteRefused(Predicate<Tau> refused) {
         isRefused = refused;
+    }
+
+    /** No transaction this late has arrived from another peer. The corrections say so, unless it is 0. */
+    public void noteHeard(Tau bound) {
+        heard = bound;
     }
 
     /** Before the first edit. It names all the expects whose rows have been deleted, whether or not others have their keys now. */
@@ -182,7 +188,7 @@ public final class Editor implements VisibleRows {
         SideEffects besides = new SideEffects(plan, constraints, visibility, new Tables(plan, rows.present()), sheet);
         permission.toCauseAll(besides::foreseen);
         shownEffects = besides::shown;
-        events = new OwnEvents(plan, rows, visibility, constraints, stamp);
+        events = new OwnEvents(plan, rows, visibility, constraints, stamp, heard);
         events.log(sheet);
         return events.changes();
     }

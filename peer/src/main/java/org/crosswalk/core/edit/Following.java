@@ -44,7 +44,8 @@ final class Following {
                         Route.of(rel.place(column)),
                         isChosen.test(column) && rel.isParent ? part.life().lastCame() : Tau.NONE,
                         null)
-                .referringTo(row.winner(column).parent()));
+                .referringTo(
+                        isChosen.test(column) ? Stamps.NONE : row.winner(column).parent()));
         return new Claim(row.entryIn(part), null, List.of(), part.life().since(), 0, 0, Tau.NONE, cells);
     }
 

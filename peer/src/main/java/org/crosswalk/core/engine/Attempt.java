@@ -58,6 +58,7 @@ final class Attempt {
         this.replay = replay;
         editor = new Editor(core.plan, replay.rows, visibility, constraints);
         editor.noteRefused(refusals::has);
+        editor.noteHeard(meta.heardUpTo == 0 ? Tau.NONE : Tau.stamp(meta.heardUpTo + 1, core.plan.self));
         arrival = new Arrival(core.gate, visibility, replay, stamp, Arrival.Kind.OWN, 0);
     }
 

@@ -304,9 +304,10 @@ public record Claim(
         return withCells(left);
     }
 
-    /** With its corrections for these {@link Cell#entries}. */
-    public Claim meantFor(Stamps entries) {
-        return mapped(cell -> cell.verb() == Cell.Verb.CORRECTION ? cell.meantFor(entries) : cell);
+    /** With what the author of its corrections knew: see {@link Cell#entries} and {@link Cell#heard}. */
+    public Claim knowing(Stamps entries, Tau heard) {
+        return mapped(cell ->
+                cell.verb() == Cell.Verb.CORRECTION ? cell.meantFor(entries).havingHeard(heard) : cell);
     }
 
     /** With its support standing for these further entries. */

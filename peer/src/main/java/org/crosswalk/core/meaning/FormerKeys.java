@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A new number for another peer's parent is typed under the key that its author saw. The row may have left that key before, or leave it later for an older
@@ -117,26 +118,80 @@ final class FormerKeys {
         Rel rel = speaker.rel;
         World world = speaker.tables.world;
         Cell number = mark.cell().with(mark.cell().value(), Cell.Kind.ENTERED);
-        world.find(rel.isParent ? rel.renamed() : rel.byBirth, List.of(Rel.entryOfBirth(mark.birth()))).stream()
-                .filter(key -> !key.equals(speaker.key)
-                        && !key.get(rel.keyPlace[mark.column()]).equals(number.value()))
-                .sorted(Comparator.comparingInt(List::hashCode))
-                .filter(key -> world.state(rel, key).lives(rel).stream().anyMatch(life -> lacks(life, mark)))
-                .toList()
-                .forEach(key -> speaker.give(new Given(
-                        speaker.plan.self,
-                        Plan.SCOUT,
-                        key,
-                        List.of(new Value.Int(rel.index), Value.NULL),
-                        0,
-                        speaker.source(Derivation.mix(
-                                mark.stamp().hash() + mark.column(),
-                                mark.birth().hash() + key.hashCode())),
-                        new Mark(mark.birth(), mark.column(), number).asClaim(rel.width, Tau.NONE))));
+        List<Image.Piece> selves =
+                world.find(rel.isParent ? rel.renamed() : rel.byBirth, List.of(Rel.entryOfBirth(mark.birth()))).stream()
+                        .filter(key -> !key.equals(speaker.key))
+                        .sorted(Comparator.comparingInt(List::hashCode))
+                        .flatMap(key ->
+                                world.state(rel, key).lives(rel).stream().map(life -> new Image.Piece(key, life)))
+                        .toList();
+        for (Image.Piece row : selves) {
+            if (row.key().get(rel.keyPlace[mark.column()]).equals(number.value())) {
+                continue;
+            }
+            if (lacks(rel, row.life(), mark)) {
+                give(speaker, row.key(), mark, number);
+            } else if (!rel.isParent && outlastedKey(speaker, mark, row, selves) instanceof Tau rekeyed) {
+                give(speaker, row.key(), mark, number.needing(Stamps.of(rekeyed)));
+            }
+        }
+    }
+
+    private static void give(Speaker speaker, List<Value> key, Mark mark, Cell number) {
+        Rel rel = speaker.rel;
+        speaker.give(new Given(
+                speaker.plan.self,
+                Plan.SCOUT,
+                key,
+                List.of(new Value.Int(rel.index), Value.NULL),
+                0,
+                speaker.source(Derivation.mix(
+                        mark.stamp().hash() + mark.column(), mark.birth().hash() + key.hashCode())),
+                new Mark(mark.birth(), mark.column(), number).asClaim(rel.width, Tau.NONE)));
+    }
+
+    /**
+     * A source that a move does not reach may give the exam another key later. If that leaves the moved column as it was, the move still holds, and this
+     * is the edit that gave that key. Otherwise null.
+     */
+    private static @Nullable Tau outlastedKey(Speaker speaker, Mark move, Image.Piece row, List<Image.Piece> selves) {
+        int place = speaker.rel.keyPlace[move.column()];
+        List<Cell> replaced = speaker.tables.world.sibling(speaker.rel, speaker.key).lives(speaker.rel).stream()
+                .flatMap(life -> given(new Image.Piece(speaker.key, life), move, place))
+                .toList();
+        boolean isFollowed = selves.stream()
+                .filter(self -> self.life().left.isAfter(move.stamp()))
+                .flatMap(self -> given(self, move, place))
+                .anyMatch(theirs -> isSame(theirs, move.cell()));
+        boolean isReplacedHere = row.life().marks.stream()
+                .anyMatch(later ->
+                        later.column() == move.column() && later.stamp().isAtLeast(move.stamp()));
+        return isFollowed || isReplacedHere || !(row.life().isLive() || row.life().isRekeyed)
+                ? null
+                : given(row, move, place)
+                        .filter(theirs -> replaced.stream().anyMatch(was -> isSame(theirs, was)))
+                        .map(theirs -> theirs.needs().last())
+                        .max(Tau::compareTo)
+                        .orElse(null);
+    }
+
+    /** What the sources of a moved row give in one place of its key. */
+    private static Stream<Cell> given(Image.Piece row, Mark move, int place) {
+        return row.life().statements.stream()
+                .filter(support -> !support.isOwn())
+                .map(Statement::claim)
+                .filter(support -> support.birth().equals(move.birth()) && !support.is(Claim.REKEYED))
+                .map(support -> support.support().asKey(row.key(), place));
+    }
+
+    private static boolean isSame(Cell one, Cell other) {
+        return one.namesItsParent() && other.namesItsParent()
+                ? one.parent().any(other.parent()::has)
+                : one.value().equals(other.value());
     }
 
     /** Whether the row is stored here since before the correction, and was not given that here. */
-    private static boolean lacks(Life life, Mark mark) {
+    private static boolean lacks(Rel rel, Life life, Mark mark) {
         return (life.isLive() || life.isRekeyed || life.left.equals(mark.cell().age()))
                 && life.marks.stream()
                         .noneMatch(typed -> typed.column() == mark.column()
@@ -146,9 +201,6 @@ final class FormerKeys {
                         .map(Statement::claim)
                         .anyMatch(support -> support.birth().equals(mark.birth())
                                 && !support.is(Claim.REKEYED)
-                                && support.support()
-                                        .needs()
-                                        .last()
-                                        .isBefore(mark.cell().age()));
+                                && CorrectedKey.isAfterItsKey(rel, mark.column(), mark.cell(), support.support()));
     }
 }

@@ -157,7 +157,7 @@ public final class Life {
         return false;
     }
 
-    Life withEdits(List<Mark> otherMarks, List<Claim> otherPatches) {
+    Life with(List<Statement> supports, List<Claim> otherPatches, List<Mark> otherMarks) {
         Life same = new Life();
         same.birth = birth;
         same.births = births;
@@ -165,7 +165,7 @@ public final class Life {
         same.left = left;
         same.arrivals = arrivals;
         same.departures = departures;
-        same.statements = statements;
+        same.statements = supports;
         same.patches = otherPatches;
         same.marks = otherMarks;
         same.clearings = clearings;

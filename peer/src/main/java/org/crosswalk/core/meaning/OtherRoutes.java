@@ -15,8 +15,11 @@ final class OtherRoutes {
 
     static boolean mayBeIn(Rel rel, State item) {
         return rel.hasOneRowForABirth
-                && rel.isParent
+                && (rel.isParent || (rel.naming == null && rel.canBeRekeyed()))
                 && (item.hasLostARoute
+                        || (!rel.isParent
+                                && item.inputs.stream()
+                                        .anyMatch(input -> input.claim().is(Claim.MOVED)))
                         || (item.wasRenamed
                                 && item.inputs.stream().anyMatch(input -> isRenumbered(rel, input.claim()))));
     }
@@ -65,7 +68,8 @@ final class OtherRoutes {
         Rel rel = speaker.rel;
         World world = speaker.tables.world;
         Cell[] name = new Cell[rel.width];
-        for (List<Value> key : world.find(rel.renamed(), List.of(Rel.entryOfBirth(birth)))) {
+        for (List<Value> key :
+                world.find(rel.isParent ? rel.renamed() : rel.byBirth, List.of(Rel.entryOfBirth(birth)))) {
             for (Statement support :
                     key.equals(speaker.key) ? List.<Statement>of() : supportsIn(world.state(rel, key), rel)) {
                 Claim claim = support.claim();

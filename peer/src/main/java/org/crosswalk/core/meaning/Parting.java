@@ -59,7 +59,8 @@ record Parting(Rel rel, List<Statement> inputs, List<Mark> marks, Stamps support
                         ? row.entries().only(renamed::has)
                         : renamed.only(birth -> supported.has(birth) && isEntry(birth));
                 if (leaving.size() > 0) {
-                    parted.add(row.only(renamed, leaving));
+                    // Those that have got to the new name already give it no birth.
+                    parted.add(row.only(renamed, leaving.any(supported::has) ? leaving.only(supported::has) : leaving));
                 }
             }
         }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
@@ -41,8 +42,8 @@ record SeenEntries(World world, Rel rel) {
     private static Stream<Cell> corrections(Life life) {
         return Stream.concat(
                 life.marks.stream().map(Mark::cell),
-                life.patches.stream()
-                        .flatMap(patch -> Arrays.stream(patch.cells()))
+                Stream.concat(life.patches.stream(), life.statements.stream().map(Statement::claim))
+                        .flatMap(claim -> Arrays.stream(claim.cells()))
                         .flatMap(first -> Stream.iterate(first, Objects::nonNull, Cell::next)));
     }
 
@@ -75,7 +76,10 @@ record SeenEntries(World world, Rel rel) {
                 Life edits = less(former, cell -> !cell.isTombstone() && !entry.equals(keeper(cell, former)))
                         .life()
                         .editsFor(entry, rel);
-                if (corrections(edits).anyMatch(cell -> !cell.isTombstone())) {
+                if (!edits.marks.isEmpty()
+                        || edits.patches.stream()
+                                .flatMap(patch -> Arrays.stream(patch.cells()))
+                                .anyMatch(cell -> cell != null && !cell.isTombstone())) {
                     parts.add(new Image.Piece(former.key(), edits));
                 }
             }
@@ -128,11 +132,16 @@ record SeenEntries(World world, Rel rel) {
     private Image.Piece less(Image.Piece part, Predicate<Cell> goes) {
         Life life = part.life();
         List<Mark> marks = State.minus(life.marks, mark -> rel.isValue(mark.column()) && goes.test(mark.cell()));
-        List<Claim> patches = life.patches.stream()
-                .map(patch -> patch.withoutValues((column, cell) -> rel.isValue(column) && goes.test(cell)))
+        UnaryOperator<Claim> rest =
+                claim -> claim.withoutValues((column, cell) -> rel.isValue(column) && goes.test(cell));
+        List<Claim> patches = life.patches.stream().map(rest).toList();
+        List<Statement> supports = life.statements.stream()
+                .map(support -> support.isEntry() && support.members().size() == 0
+                        ? Statement.of(support.source(), rest.apply(support.claim()))
+                        : support)
                 .toList();
-        return marks.size() == life.marks.size() && patches.equals(life.patches)
+        return marks.size() == life.marks.size() && patches.equals(life.patches) && supports.equals(life.statements)
                 ? part
-                : new Image.Piece(part.key(), life.withEdits(marks, patches));
+                : new Image.Piece(part.key(), life.with(supports, patches, marks));
     }
 }

@@ -1,7 +1,5 @@
 package org.crosswalk.core.meaning;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -50,7 +48,6 @@ final class UnseenKeys {
         for (int i = 0; !rel.isParent && !patch.exists() && i < rel.key.length; i++) {
             if (patch.cell(rel.key[i]) instanceof Cell move
                     && move.verb() == Cell.Verb.CORRECTION
-                    && move.age().isBefore(txn)
                     && move.needs().has(txn)) {
                 return true;
             }
@@ -149,8 +146,10 @@ final class UnseenKeys {
                 .filter(move -> move.verb() == Cell.Verb.CORRECTION
                         && move.namesItsParent() == former.namesItsParent()
                         && move.age().isBefore(ghost.left)
-                        && (isAsItWas
-                                || move.age().isAfter(requireNonNull(chosen).age())))
+                        && ghost.statements.stream()
+                                .allMatch(had -> CorrectedKey.isAfterItsKey(
+                                        rel, column, move, had.claim().support()))
+                        && (chosen == null || move.age().isAfter(chosen.age())))
                 .filter(move -> move.value().equals(value) || !move.parent().any(parent::has))
                 .max(Comparator.comparing(Cell::age).thenComparingInt(Cell::hashCode))
                 .map(move -> move.with(

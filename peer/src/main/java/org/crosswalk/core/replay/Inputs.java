@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.CorrectedKey;
 import org.crosswalk.core.meaning.State;
 import org.crosswalk.core.meaning.Statement;
 import org.crosswalk.core.store.Batch;
@@ -34,7 +35,12 @@ final class Inputs {
         rows.reach(row, change.tau);
         long serial = filing.serialOf(row, change, 0);
         Event event = new Event(
-                change.tau, change.txn, Event.source(change.feed, change.source), change.kind, change.body, false);
+                change.tau,
+                change.txn,
+                Event.source(change.feed, change.source),
+                change.kind,
+                CorrectedKey.asLanded(row.rel, row.key, change.body),
+                false);
         if (isOwnDelete(event) && change.count > 0) {
             hearLaterMembers(row, change.tau.txn(), serial);
         }

@@ -21,6 +21,9 @@ public final class Meta {
     /** The time of day that goes with a clock which is far ahead of it, or else 0. */
     public long wallMs;
 
+    /** Of a laptop: its clock when a neighbour's changes last came, or 0. Only a laptop's corrections are promised a way that has closed since. */
+    public long heardUpTo;
+
     public Tau lastStamp = Tau.NONE;
     public Tau lastLogged = Tau.NONE;
     public long logged;
@@ -68,7 +71,8 @@ public final class Meta {
             isOffline = in.flag();
             migrations = in.hasMore() ? in.integer() : 0;
             wallMs = in.hasMore() ? in.number() : 0;
-            written = encode(clock).toBytes();
+            heardUpTo = in.hasMore() ? in.number() : 0;
+            written = encode(clock).number(heardUpTo).toBytes();
         }
     }
 
@@ -86,12 +90,14 @@ public final class Meta {
     }
 
     public void save(Batch batch) {
-        byte[] now = encode(clock - passedMicros).toBytes();
+        byte[] now = encode(clock - passedMicros).number(heardUpTo).toBytes();
         if (!Arrays.equals(now, written)) {
             written = now;
             batch.put(
                     Space.META.key(),
-                    wallMs == 0 ? encode(clock) : encode(clock).number(wallMs));
+                    wallMs == 0 && heardUpTo == 0
+                            ? encode(clock)
+                            : encode(clock).number(wallMs).number(heardUpTo));
         }
     }
 
