@@ -17,6 +17,8 @@ import org.crosswalk.model.value.Value;
 final class Arrivals {
     private static final int ROUNDS_OF_FILLS = 10;
 
+    private static final int TRIES_FOR_STEADY_KEYS = 20;
+
     private final Session session;
     private final Installation installation;
     private final Outbox outbox;
@@ -233,10 +235,27 @@ final class Arrivals {
             for (SharedTable shared : installation.tables().values()) {
                 rows.scan(shared, "Reading the peer's", reporter, some -> copy.add(shared, some));
             }
-            feed.read();
-            fillIds();
+            // The history and the copy must have the same moves.
+            UnseenMoves moves = new UnseenMoves(outbox, rows);
+            var _ = moves.catchUp();
+            boolean isSteady = false;
+            for (int tries = 0; !isSteady && tries < TRIES_FOR_STEADY_KEYS; tries++) {
+                feed.read();
+                fillIds();
+                isSteady = !moves.catchUp();
+            }
+            boolean startsFromTheBases =
+                    lanes.heldArrivals.all().list().stream().noneMatch(RowChange::isMove)
+                            && lanes.heldCommits.all().list().stream().noneMatch(RowChange::isMove)
+                            && !outbox.hasForgottenChanges();
             copy.update(feed.pending().latest());
-            copy.writeDifferences(session, lanes, writer, reporter, consents);
+            copy.writeDifferences(
+                    session,
+                    isSteady && startsFromTheBases ? moves::in : _ -> Map.of(),
+                    lanes,
+                    writer,
+                    reporter,
+                    consents);
         }
         endRound(heard);
     }

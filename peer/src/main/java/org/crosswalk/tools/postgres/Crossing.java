@@ -75,6 +75,7 @@ final class Crossing {
                     && !own.staysPut()
                     && arrival.to(key) instanceof RowChange other
                     && !other.staysPut()
+                    && !(commit.from(other.oldKey()) instanceof RowChange delete && delete.after() == null)
                     && !(Objects.equals(own.oldKey(), other.oldKey()) && (own.isUpdate() || mayMerge))) {
                 throw Changes.ClashException.ofKey(own.shared(), key);
             }

@@ -70,6 +70,7 @@ final class KeyTrail {
     /** For a table of which nothing else is known. */
     void noteMoved(RowKey first, RowKey now) {
         vacated.put(first.table(), first.values());
+        vacated.put(now.table(), now.values());
         firstKeys.put(now, first);
     }
 

@@ -136,6 +136,13 @@ record Outbox(Session session, Installation installation) {
         return batches("round = (SELECT round FROM crosswalk.state)");
     }
 
+    /** Whether the database has been restored since the last arrival, with changes that it had sent. */
+    boolean hasForgottenChanges() throws SQLException {
+        return !session.texts(
+                        "SELECT 1 FROM crosswalk.outbox WHERE source = 'FORGOTTEN' AND (round IS NULL OR round = (SELECT round FROM crosswalk.state)) LIMIT 1")
+                .isEmpty();
+    }
+
     List<String> transactionsOfThisRound() throws SQLException {
         return session.texts(
                 "SELECT transaction FROM crosswalk.outbox WHERE round = (SELECT round FROM crosswalk.state)");

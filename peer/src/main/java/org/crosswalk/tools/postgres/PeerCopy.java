@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import org.crosswalk.model.value.Value;
 
 /** The peer's tables as temporary tables of a session of its own, to be compared with the bases. */
@@ -84,9 +85,18 @@ final class PeerCopy {
         }
     }
 
-    /** In the place of the held arrivals. The caller commits. */
+    /**
+     * In the place of the held arrivals. The caller commits.
+     *
+     * @param moves the keys in the copy of those rows of a base that are known to have another
+     */
     void writeDifferences(
-            Session session, Arrivals.Lanes lanes, RowWriter writer, Reporter reporter, Set<Consent> consents)
+            Session session,
+            Function<SharedTable, Map<RowKey, RowKey>> moves,
+            Arrivals.Lanes lanes,
+            RowWriter writer,
+            Reporter reporter,
+            Set<Consent> consents)
             throws SQLException, IOException, InterruptedException {
         RefusedTransactions holds = lanes.heldArrivals();
         Changes heldBefore = holds.all();
@@ -106,7 +116,7 @@ final class PeerCopy {
         Differences differences = new Differences(
                 copy,
                 installation,
-                new Pairing(copy, PeerCopy::copyOf, Pairing::atThePeer, trail(writer.unshared(), reporter)));
+                new Pairing(copy, PeerCopy::copyOf, Pairing::atThePeer, trail(writer.unshared(), moves, reporter)));
         var _ = differences.read("Writing PostgreSQL", reporter, part -> {
             if (isFirst || differences.isInParts()) {
                 writing.settle(pieces);
@@ -183,9 +193,13 @@ final class PeerCopy {
         return replacements;
     }
 
-    /** Only a row with unshared columns loses anything if its new key is taken for another row. */
-    private KeyTrail trail(UnsharedValues unshared, Reporter reporter) throws SQLException, IOException {
+    /** Only a row with unshared columns loses anything if its new key is taken for another row, so only those are also looked for by their values. */
+    private KeyTrail trail(UnsharedValues unshared, Function<SharedTable, Map<RowKey, RowKey>> moves, Reporter reporter)
+            throws SQLException, IOException {
         KeyTrail trail = new KeyTrail(Map.of());
+        for (SharedTable shared : installation.tables().values()) {
+            moves.apply(shared).forEach(trail::noteMoved);
+        }
         for (SharedTable shared : Iterables.filter(installation.tables().values(), unshared::areIn)) {
             String cells = shared.each(shared.all(), "v.#", ", ");
             try (ResultSet rows = copy.open(
@@ -198,7 +212,9 @@ final class PeerCopy {
                                     shared.each(shared.all(), "t.#", ", ")))) {
                 while (rows.next()) {
                     List<Value> row = Objects.requireNonNull(shared.row(rows, 0));
-                    if (unshared.pastMoves().newKeyOf(shared, row) instanceof RowKey key) {
+                    if (!moves.apply(shared).containsKey(shared.keyOf(row))
+                            && unshared.pastMoves().newKeyOf(shared, row) instanceof RowKey key
+                            && !moves.apply(shared).containsValue(key)) {
                         trail.noteMoved(shared.keyOf(row), key);
                     }
                     reporter.noteMove();

@@ -139,7 +139,8 @@ final class PeerWriter {
         CommitRun run = new CommitRun(remote, outbox, feed, arrivals, isInParts);
         SequencedMap<Outbox.Batch, Changes> plain = new LinkedHashMap<>();
         if (!feed.isOpen() && !commits.isEmpty()) {
-            unseenMoves.catchUp();
+            var _ = unseenMoves.catchUp();
+            unseenMoves.findLateMoves(commits.values(), pastMoves);
         }
         for (var commit : commits.entrySet()) {
             if (!feed.isOpen()
@@ -321,7 +322,8 @@ final class PeerWriter {
     private Changes withoutTheStream(
             Changes commit, Map<RowKey, RowKey> newKeys, Map<RowKey, List<Value>> followed, List<RowChange> orphans)
             throws SQLException, IOException {
-        unseenMoves.catchUp();
+        var _ = unseenMoves.catchUp();
+        unseenMoves.findLateMoves(List.of(commit), pastMoves);
         Set<RowKey> later = laterRows.in(commit);
         later.removeIf(key -> !unseenMoves.keyNow(key).equals(key));
         List<RowChange> known =

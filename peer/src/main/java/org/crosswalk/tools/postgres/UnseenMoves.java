@@ -6,11 +6,13 @@ import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.model.network.Table;
@@ -37,6 +39,7 @@ final class UnseenMoves {
     private final Outbox outbox;
     private final PeerRows peer;
     private final long seen;
+    private final Set<RowKey> askedParents = new HashSet<>();
     private final Map<String, Trail> trails = new HashMap<>();
 
     UnseenMoves(Outbox outbox, PeerRows peer) throws SQLException {
@@ -45,8 +48,12 @@ final class UnseenMoves {
         seen = LaterRows.lastSeen(outbox.session());
     }
 
-    /** Reads what the peer has done since the last call. */
-    void catchUp() throws SQLException, IOException {
+    /** Reads what the peer has done since the last call. Tells whether a row has left a key in that. */
+    boolean catchUp() throws SQLException, IOException {
+        boolean hasFound = false;
+        // A restored database may have moves that it does not remember having sent. PastMoves knows those by their
+        // values.
+        boolean isRestored = outbox.hasForgottenChanges();
         for (SharedTable shared : seen == 0
                 ? List.<SharedTable>of()
                 : outbox.installation().tables().values()) {
@@ -66,7 +73,46 @@ final class UnseenMoves {
                 add(
                         trail,
                         transaction.getValue(),
-                        peer.isOwn(transaction.getKey()) && outbox.knows(transaction.getKey()));
+                        peer.isOwn(transaction.getKey()) && (isRestored || outbox.knows(transaction.getKey())));
+                hasFound |= transaction.getValue().stream().anyMatch(UnseenMoves::leaves);
+            }
+        }
+        return hasFound;
+    }
+
+    /**
+     * A move that was made before the last arrival and has come after it, as from a laptop, is in no part of the history that is read. So the parents of a commit's
+     * rows are also looked for by their values, if the peer has other ones under their keys.
+     */
+    void findLateMoves(Collection<Changes> commits, PastMoves pastMoves) throws SQLException, IOException {
+        List<RowKey> parents = commits.stream()
+                .flatMap(commit -> commit.list().stream()
+                        .flatMap(
+                                change -> change
+                                        .with(null, change.after() == null ? change.before() : change.after())
+                                        .newParents()
+                                        .stream())
+                        .filter(key -> !commit.fills(key)))
+                .filter(key -> key.isReal()
+                        && trails.containsKey(key.table())
+                        && keyNow(key).equals(key)
+                        && askedParents.add(key))
+                .toList();
+        var known = outbox.session().findInBases(outbox.installation(), parents);
+        var there = peer.find(known.keySet());
+        for (var parent : known.entrySet()) {
+            RowKey key = parent.getKey();
+            SharedTable shared = outbox.installation().table(key.table());
+            PastMoves.Life life = parent.getValue().equals(there.get(key))
+                    ? PastMoves.Life.UNKNOWN
+                    : pastMoves.lifeOf(shared, parent.getValue());
+            if (life.had() == shared.columns().size()
+                    && life.changes().stream()
+                            .noneMatch(past -> past.change().isMove() && peer.isOwn(past.transaction()))) {
+                Trail trail = Objects.requireNonNull(trails.get(key.table()));
+                if (life.key() instanceof RowKey now && !now.equals(key)) {
+                    trail.keys.forcePut(key, now);
+                }
             }
         }
     }

@@ -85,6 +85,52 @@ class AttachedChildrenTest extends WithLikeCampuses {
         awaitHeld(0);
     }
 
+    @Test
+    void alsoIfTheSwapIsOlderThanTheLastArrival() throws Exception {
+        registry.ok("offline", "south");
+        registry.ok("sql", "south", "BEGIN; " + SWAP + "; COMMIT");
+        registry.ok("sql", "north", "INSERT INTO sitting (id) VALUES (1)");
+        awaitRows("north", "SELECT id FROM sitting", "1");
+        stopForLong();
+        north(ENTER + "UPDATE visit SET by_north = 'regraded' WHERE guest = 'S1' AND term = 1");
+        registry.ok("online", "south");
+        registry.ok("wait");
+        attach("north");
+
+        assertThatAllIsHers("regraded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PASS, SWAP})
+    void unsharedColumnsOfVisitsThatLookAlikeStayWithTheirGuests(String numbers) throws Exception {
+        stopForLong();
+        north("ALTER TABLE guest DROP remark; ALTER TABLE visit ADD remark text;" + ENTER
+                + "UPDATE visit SET remark = guest.name || term FROM guest WHERE number = guest");
+        south(numbers);
+        attach("north");
+
+        assertThatAllIsHers("");
+        awaitRows(
+                "north",
+                "SELECT g.name, remark FROM guest g JOIN visit ON guest = number ORDER BY 2",
+                "Ada|Ada1",
+                "Ada|Ada2",
+                "Bob|Bob1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {RENUMBER, SWAP})
+    void aVisitThatIsSavedByADeleteAndAnInsertFollowsToo(String numbers) throws Exception {
+        stopAttach("north");
+        north(
+                ENTER
+                        + "DELETE FROM visit WHERE guest = 'S1' AND term = 1; INSERT INTO visit (guest, term, by_north) VALUES ('S1', 1, 'saved')");
+        south(numbers);
+        attach("north");
+
+        assertThatAllIsHers("saved");
+    }
+
     private void writeMeanwhile(String numbers) throws Exception {
         north(ENTER.replace("new", "first") + "UPDATE visit SET by_north = 'regraded' WHERE guest = 'S1' AND term = 1");
         north("UPDATE visit SET by_north = 'new' WHERE term = 2");
