@@ -1,0 +1,11 @@
+# A reference lost its parent between an id and a composite key
+
+**Found by** `shapes`, in nine of its shrunk seeds.
+
+**How it showed.** One campus refers to a course by its id, and another by department and code. After a new code, or a section's move to another course, a campus held the edit for good, or status named a stopped mapping.
+
+**Cause.** A reference carried its parent's birth only if it was made from one cell. And a parent that travels beside its child lost the births in its own references, though all children say the same of those. Without a birth, each new key went out as an edit of the child, and came back.
+
+**Fix.** A reference that is made from several cells is for the parent that they all name, or were all reached through (`CompositeReference`). Only what is gathered from children loses its births.
+
+**Test.** `scenarios/nested/a-section-takes-its-exams-to-another-course`, `an-exam-keeps-a-registration-that-only-home-knows-by-id` and `a-course-that-travels-with-its-exam-follows-two-department-codes`.
