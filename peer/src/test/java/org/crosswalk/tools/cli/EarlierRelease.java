@@ -55,6 +55,11 @@ enum EarlierRelease {
         return unpack(commit + "-wrong.zip", folder);
     }
 
+    /** What {@code make-numbers.sh} has entered, for format 17 alone. */
+    Site unpackNumbers(Path folder) throws IOException {
+        return unpack(commit + "-numbers.zip", folder);
+    }
+
     /** What {@code make-ids.sh} has entered, from format 14 on. */
     Site unpackIds(Path folder) throws IOException {
         return unpack(commit + "-ids.zip", folder);

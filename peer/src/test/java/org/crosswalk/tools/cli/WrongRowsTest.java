@@ -47,6 +47,35 @@ class WrongRowsTest {
         }
     }
 
+    /** In {@code formats/make-numbers.sh} a new number and a new code leave south, flat and west without exams, and north holding both. */
+    @Test
+    void theUpgradeBringsBackWhatANewNumberHadErased(@TempDir Path folder) throws Exception {
+        Site site = EarlierRelease.FORMAT_17.unpackNumbers(folder);
+        try {
+            site.up();
+            site.settle();
+
+            assertThat(site.rows("north", "SELECT number FROM student ORDER BY 1"))
+                    .isEqualTo("[[\"R1x\"],[\"R2\"]]");
+            assertThat(site.rows("north", "SELECT * FROM grade ORDER BY 1")).isEqualTo("[[1,1,75],[2,1,60]]");
+            assertThat(site.rows("south", """
+                SELECT number, course.code, points FROM exam JOIN student ON student.id = exam.student
+                JOIN section ON section.id = exam.section JOIN course ON course.id = section.course ORDER BY 1""")).isEqualTo("[[\"R1x\",\"LAW\",75],[\"R2\",\"ART1\",60]]");
+            assertThat(site.rows("west", "SELECT code, room FROM course ORDER BY 1"))
+                    .isEqualTo("[[\"ART1\",\"B2\"],[\"LAW\",null]]");
+            awaitListed(site, "south", "exam,added", "points = 75", "points = 60");
+            awaitListed(site, "west", "course,added", "ART1");
+        } finally {
+            site.down();
+        }
+    }
+
+    private static void awaitListed(Site site, String peer, String... words) throws Exception {
+        Path list = site.data().resolve(peer).resolve("changed-by-upgrade.csv");
+        TestNetwork.await(peer + " has listed them", () -> list.toFile().length() > 40);
+        assertThat(Files.readString(list)).contains(words);
+    }
+
     /** A recovery sends only what its neighbours lack, so any event that the upgrade had left in its old form would be replaced now. */
     @Test
     void itLeavesTheEventsThatARecoveryWouldSend(@TempDir Path folder) throws IOException {
