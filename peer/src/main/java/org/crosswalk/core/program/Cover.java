@@ -30,21 +30,33 @@ public record Cover(Rule rule, List<Parent> unread) {
     /** The row that a body atom refers to. */
     public record Parent(int atom, Table.ForeignKey reference) {}
 
-    /** What is known of a row that is there whenever a mapping has a match. It is a body atom, or else that {@code parent}. */
+    /** What is known of a row that is there whenever a mapping has a match. It is a body atom, or else that {@code parent} or one above it. */
     private record Fact(
             String table,
             Map<Integer, Expression> terms,
-            @Nullable Parent parent) {}
+            @Nullable Parent parent) {
+        static Fact of(Table.ForeignKey reference, Map<Integer, Expression> child, Parent parent) {
+            Map<Integer, Expression> terms = new HashMap<>();
+            for (int i = 0; i < reference.columns().size(); i++) {
+                terms.put(
+                        reference.parentColumns().get(i),
+                        requireNonNull(child.get(reference.columns().get(i))));
+            }
+            return new Fact(reference.parent(), terms, parent);
+        }
+    }
 
     /** {@code others} are the heads of the same peer that write the same table. */
-    static List<Cover> of(Target head, List<Target> others) {
+    static List<Cover> of(Target head, List<Target> others, Ancestors ancestors) {
         List<Cover> covers = new ArrayList<>();
         for (Target other : isBareParent(head) || isRepeatedParent(head) ? others : List.<Target>of()) {
             if (!isBareParent(other)
                     && (isBareParent(head) || !other.gathers)
                     && other.rule != head.rule
                     && other.identity.equals(head.identity)) {
-                search(head, other, List.of(), Map.of()).findFirst().ifPresent(covers::add);
+                search(head, other, facts(head.rule, ancestors), List.of(), Map.of())
+                        .findFirst()
+                        .ifPresent(covers::add);
             }
         }
         return covers;
@@ -55,14 +67,14 @@ public record Cover(Rule rule, List<Parent> unread) {
      * has to name this row itself. All heads of the mapping must have their own covers by now.
      */
     public static List<Cover> withThoseOfItsChildren(Target head) {
-        if (!head.covers.isEmpty() || !head.isBare || head.namesake != null) {
+        if (!head.covers.isEmpty() || !head.isBare || head.namesakeIfDirect() != null) {
             return head.covers;
         }
         List<List<Cover>> theirs = head.rule.targets.stream()
                 .filter(child -> Rule.reference(child.atom, head.atom) != null)
                 .map(child -> isNamedBy(child, head) ? withThoseOfItsChildren(child) : List.<Cover>of())
                 .toList();
-        return theirs.stream().anyMatch(List::isEmpty) ? List.of() : theirs.getFirst();
+        return theirs.isEmpty() || theirs.stream().anyMatch(List::isEmpty) ? List.of() : theirs.getFirst();
     }
 
     private static boolean isNamedBy(Target child, Target parent) {
@@ -86,12 +98,13 @@ public record Cover(Rule rule, List<Parent> unread) {
     }
 
     /** The parent at the sender by whose name a head gathers its row from children, or null. */
-    static @Nullable Parent namesake(Target head) {
+    static @Nullable Parent namesake(Target head, Ancestors ancestors) {
         Atom child = head.rule.body.get(head.anchor);
         List<@Nullable Expression> name = head.identity.stream()
                 .map(column -> Atoms.term(head.atom, column))
                 .toList();
-        return child.table().foreignKeys().stream()
+        List<Table.ForeignKey> keys = child.table().foreignKeys();
+        return Stream.concat(keys.stream(), keys.stream().flatMap(key -> ancestors.through(key).stream()))
                 .filter(key -> isRepeatedParent(head)
                         && !name.isEmpty()
                         && key.columns().stream()
@@ -104,7 +117,20 @@ public record Cover(Rule rule, List<Parent> unread) {
     }
 
     private static boolean isParent(Target head) {
-        return head.rule.targets.stream().anyMatch(child -> Rule.reference(child.atom, head.atom) != null);
+        return head.rule.targets.stream()
+                .anyMatch(child -> Rule.reference(child.atom, head.atom) != null || spellsTheIdOf(child.atom, head));
+    }
+
+    /** As an exam does that of its course, if it refers to a section by course and term. */
+    private static boolean spellsTheIdOf(Atom child, Target head) {
+        return head.atom.table().key().size() == 1
+                && Atoms.term(head.atom, head.atom.table().key().getFirst()) instanceof Variable(int id)
+                && head.atom.equals(head.rule.owner(id))
+                && !head.rule.bound.contains(id)
+                && child.table().foreignKeys().stream()
+                        .filter(key -> key.columns().size() > 1)
+                        .flatMap(key -> key.columns().stream())
+                        .anyMatch(column -> new Variable(id).equals(Atoms.term(child, column)));
     }
 
     private static boolean identifies(Target head, Term term) {
@@ -112,7 +138,8 @@ public record Cover(Rule rule, List<Parent> unread) {
     }
 
     /** Gives each further atom of the other's body a fact. {@code meant} has this mapping's terms for the other's variables. */
-    private static Stream<Cover> search(Target head, Target other, List<Fact> used, Map<Integer, Expression> meant) {
+    private static Stream<Cover> search(
+            Target head, Target other, List<Fact> facts, List<Fact> used, Map<Integer, Expression> meant) {
         if (used.size() == other.rule.body.size()) {
             return givesTheSameRow(head, other, meant)
                     ? Stream.of(new Cover(
@@ -124,12 +151,13 @@ public record Cover(Rule rule, List<Parent> unread) {
                     : Stream.empty();
         }
         Atom atom = other.rule.body.get(used.size());
-        return facts(head.rule).stream().flatMap(fact -> {
+        return facts.stream().flatMap(fact -> {
             Map<Integer, Expression> more = new HashMap<>(meant);
             return fits(atom, fact, more)
                     ? search(
                             head,
                             other,
+                            facts,
                             Stream.concat(used.stream(), Stream.of(fact)).toList(),
                             more)
                     : Stream.empty();
@@ -147,7 +175,7 @@ public record Cover(Rule rule, List<Parent> unread) {
         return fits;
     }
 
-    private static List<Fact> facts(Rule rule) {
+    private static List<Fact> facts(Rule rule, Ancestors ancestors) {
         List<Fact> facts = new ArrayList<>();
         for (Atom atom : rule.body) {
             facts.add(new Fact(
@@ -157,14 +185,11 @@ public record Cover(Rule rule, List<Parent> unread) {
         }
         for (int atom = 0; atom < rule.body.size(); atom++) {
             for (Table.ForeignKey key : rule.body.get(atom).table().foreignKeys()) {
-                Map<Integer, Expression> terms = new HashMap<>();
-                for (int i = 0; i < key.columns().size(); i++) {
-                    if (facts.get(atom).terms.get(key.columns().get(i)) instanceof Expression term) {
-                        terms.put(key.parentColumns().get(i), term);
-                    }
-                }
-                if (terms.size() == key.columns().size()) {
-                    facts.add(new Fact(key.parent(), terms, new Parent(atom, key)));
+                Map<Integer, Expression> child = facts.get(atom).terms;
+                if (child.keySet().containsAll(key.columns())) {
+                    // A parent that speaks for itself has its own parents.
+                    Parent parent = new Parent(atom, key);
+                    ancestors.through(key).forEach(reference -> facts.add(Fact.of(reference, child, parent)));
                 }
             }
         }
