@@ -15,10 +15,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.model.network.EditionLine;
@@ -62,12 +60,8 @@ final class Numbering {
 
     private void follow(EditionLine.Change edition) {
         int known = peers.size();
-        Set<String> joining = edition.comingPeers().stream()
-                .map(Peer::name)
-                .filter(name -> !peerNumbers.containsKey(name) || retired.containsKey(name))
-                .collect(Collectors.toSet());
         numberPeersAndTables(edition);
-        List<Versions.Ends> changed = history.follow(edition, joining);
+        List<Versions.Ends> changed = history.follow(edition);
         if (known == 0) {
             Multimap<Integer, Integer> first = LinkedHashMultimap.create();
             changed.forEach(ends -> first.put(peer(ends.source()), peer(ends.target())));

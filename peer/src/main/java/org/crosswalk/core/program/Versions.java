@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.crosswalk.model.network.Coverage;
@@ -61,13 +60,16 @@ final class Versions {
     /** By number: the texts that had run when a mapping was dropped, until it is put back. */
     private final ListMultimap<Integer, Version> lastDropped = ArrayListMultimap.create();
 
-    /** By number: the editions that had retired one of its peers, which has been put back since. */
-    private final SetMultimap<Integer, Tau> retirements = HashMultimap.create();
+    /** By number: the editions that had dropped it, before it was put back. */
+    private final SetMultimap<Integer, Tau> pauses = HashMultimap.create();
+
+    /** By number: the editions that have dropped it, and have given its time to another. */
+    private final SetMultimap<Integer, Tau> successions = HashMultimap.create();
 
     private int count;
 
-    /** Takes the next edition, with the peers that the last did not have. Returns the peers whose mappings it changes. */
-    List<Ends> follow(EditionLine.Change edition, Set<String> joining) {
+    /** Takes the next edition. Returns the peers whose mappings it changes. */
+    List<Ends> follow(EditionLine.Change edition) {
         edition.goingMappings().forEach(mapping -> inForce.remove(Ends.of(mapping), mapping));
         for (Mapping mapping : edition.comingMappings()) {
             inForce.put(Ends.of(mapping), mapping);
@@ -83,9 +85,7 @@ final class Versions {
         List<Ends> changed = new ArrayList<>();
         for (Ends ends : touched) {
             List<Mapping> written = List.copyOf(inForce.get(ends));
-            if (joining.contains(ends.source) || joining.contains(ends.target)) {
-                written.forEach(this::bridge);
-            }
+            written.forEach(this::bridge);
             if (follow(requireNonNull(byEnds.get(ends)), written, edition.stamp(), edition.keepsRows())) {
                 changed.add(ends);
             }
@@ -94,13 +94,14 @@ final class Versions {
     }
 
     /**
-     * A peer that is put back recovers as after a lost disk. A break in its rows would take the old values from under its holds, so they count
+     * A break in the rows of a mapping that is put back would end each of them, and with it the edits and holds that rest on it. So they count
      * as kept meanwhile. Nothing is sent that came and went in that time.
      */
     private void bridge(Mapping mapping) {
         lastDropped.get(numbers.get(Name.of(mapping))).stream()
                 .max(Comparator.comparing(Version::from))
-                .ifPresent(last -> retirements.put(last.number(), last.until()));
+                .filter(last -> !successions.containsEntry(last.number(), last.until()))
+                .ifPresent(last -> pauses.put(last.number(), last.until()));
     }
 
     /** A mapping that has only been renamed keeps its number too. */
@@ -204,6 +205,7 @@ final class Versions {
                 .distinct()
                 .sorted(Comparator.comparing(Version::from))
                 .toList();
+        former.stream().filter(dropped::contains).forEach(old -> successions.put(old.number(), old.until()));
         Tau from = former.isEmpty() ? stamp : former.getFirst().from();
         versions.replaceAll(
                 old -> old.number() == number && old.until().isAfter(from) ? old.ended(stamp, Fate.DROPPED) : old);
@@ -236,7 +238,7 @@ final class Versions {
                 .limit(count)
                 .toList();
         for (Version ran : Iterables.concat(byEnds.values())) {
-            Version version = ran.fate() == Fate.REPLACED && retirements.containsEntry(ran.number(), ran.until())
+            Version version = ran.fate() == Fate.REPLACED && pauses.containsEntry(ran.number(), ran.until())
                     ? ran.ended(ran.until(), Fate.KEPT)
                     : ran;
             all.get(version.number())
