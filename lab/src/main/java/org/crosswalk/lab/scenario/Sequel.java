@@ -122,6 +122,9 @@ final class Sequel {
             edit = new Edit.Update(table, key, cells);
             text = "update %s %s set %s".formatted(table.name(), tuple(host, key), cells(host, table, cells));
         }
+        if (text.matches(".*\\?[,)].*")) {
+            return;
+        }
         String name = "sequel" + lines.size();
         commit(host, edit, "commits %s: %s".formatted(name, text))
                 .ifPresent(id -> undoable.put(host, Map.entry(name, id)));
@@ -180,6 +183,7 @@ final class Sequel {
         for (Host host : hosts()) {
             for (Table table : tables(host)) {
                 List<List<Value>> rows = rows(host, table.name());
+                nameIfDistinct(host, rows);
                 lines.add("%s shows %s: %s"
                         .formatted(
                                 host.name(),
@@ -207,9 +211,20 @@ final class Sequel {
     }
 
     private String text(Host host, Value value) {
-        Map<Value, String> known = names.computeIfAbsent(host, _ -> new HashMap<>());
-        String next = "?s" + lines.size() + "_" + known.size();
-        return value instanceof Value.Placeholder ? known.computeIfAbsent(value, _ -> next) : Values.text(value);
+        return value instanceof Value.Placeholder
+                ? names.getOrDefault(host, Map.of()).getOrDefault(value, "?")
+                : Values.text(value);
+    }
+
+    /** Rows that differ only in new placeholders could pair with those names either way. */
+    private void nameIfDistinct(Host host, List<List<Value>> rows) {
+        if (rows.stream().map(row -> tuple(host, row)).distinct().count() == rows.size()) {
+            Map<Value, String> known = names.computeIfAbsent(host, _ -> new HashMap<>());
+            rows.stream()
+                    .flatMap(List::stream)
+                    .filter(Value.Placeholder.class::isInstance)
+                    .forEach(value -> known.putIfAbsent(value, "?s" + lines.size() + "_" + known.size()));
+        }
     }
 
     private List<Host> hosts() {
