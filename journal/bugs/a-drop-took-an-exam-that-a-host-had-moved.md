@@ -9,3 +9,6 @@
 **Fix.** Home logs the insert too, as long as the delete stays, and lets it go when its author sends it again (`KeptMoves`). An end within the transaction of a correction is no undo (`KeptCorrections.endsAtOnce`). To keep neither half was dropped on paper: later regrades under the new key would be orphaned.
 
 **Test.** `MovesAtHomeTest`.
+
+**Afterwards.** A tester broke the first cure with a regrade at home. The insert was taken back in two messages, and home kept the early end that the first had brought. It now keeps what the row had before that message.
+Since format 18 most moves are corrections of the key, so `KeptMoves` is mainly for older logs, which `EditedMovesTest` plays. Such a correction counted only in a table on a cycle, which the drop had just opened. It now counts where a dropped mapping was on one (`Ways.hadCircled`).

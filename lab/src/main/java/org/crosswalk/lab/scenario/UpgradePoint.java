@@ -112,6 +112,10 @@ final class UpgradePoint {
         return upgraded;
     }
 
+    EngineBackend backend() {
+        return backend;
+    }
+
     /** The position of the last sentence that it has begun. */
     int reached() {
         return reached;

@@ -37,13 +37,14 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
     private final Core core;
     private final Arrival arrival;
     private final KeptErasures erasures = new KeptErasures();
-    private final KeptMoves moves = new KeptMoves();
+    private final KeptMoves moves;
     /** The statements that each row had before its returns were touched. */
     private final Map<Row, List<Statement>> had = new LinkedHashMap<>();
 
     private KeptCorrections(Core core, Arrival arrival) {
         this.core = core;
         this.arrival = arrival;
+        moves = new KeptMoves(core);
     }
 
     /** Runs an application of a wave with these flags. What is kept shows with that wave, so no reader sees it go. */
@@ -54,7 +55,7 @@ final class KeptCorrections implements Replay.Filing, Supplier<Replay.Filing> {
         KeptCorrections watch = new KeptCorrections(core, arrival);
         Firing firing = application.apply(watch);
         // First, since a correction is kept only for a row that lives.
-        keep(core, watch.moves.toLog(core), arrival, firing);
+        keep(core, watch.moves.toLog(), arrival, firing);
         List<Change> changes = new ArrayList<>(watch.erasures.toLog(core));
         watch.had.forEach((row, statements) -> watch.restore(row, statements, changes));
         keep(core, changes, arrival, firing);

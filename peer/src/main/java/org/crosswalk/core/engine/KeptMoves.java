@@ -16,37 +16,61 @@ import org.crosswalk.core.replay.Row;
 import org.crosswalk.model.value.Tau;
 
 /**
- * As {@link KeptCorrections}, for a new key that another peer has given an own row. That is an accepted delete, which {@link KeptErasures} keeps,
+ * As {@link KeptCorrections}, for a new key that another peer has given an own row, where that was logged as an accepted delete, which {@link KeptErasures} keeps,
  * and an insert of that peer's. If an edition takes the insert back, as with a parent that its way home joins, the home logs it. Else the row
  * would be under neither key. It gives way when its author sends it again.
  */
 final class KeptMoves {
     private record Match(Row row, int feed, int source) {}
 
-    private final ListMultimap<Match, Change> retracted = LinkedListMultimap.create();
+    private final Core core;
+    private final Set<Row> seen = new HashSet<>();
+    /** What neighbours had said of the rows that have a move, as the retractions of that. */
+    private final ListMultimap<Match, Change> had = LinkedListMultimap.create();
+    /** A match that is taken back in several messages first ends early. Unlike a delete, such an end names no birth. */
+    private final Set<Match> cutShort = new HashSet<>();
+
+    KeptMoves(Core core) {
+        this.core = core;
+    }
 
     /** Before a change is applied. */
     void note(Row row, Change change) {
-        if (change.count < 0 && change.isFromNeighbour() && row.rel.hasRows && change.kind != Change.COUNT) {
-            retracted.put(new Match(row, change.feed, change.source), change);
+        if (!change.isFromNeighbour() || !row.rel.hasRows || change.kind == Change.COUNT) {
+            return;
+        }
+        if (seen.add(row) && allEvents(core, row).anyMatch(event -> event.stands() && isMove(event.kind, event.body))) {
+            List<Change> said = new ArrayList<>();
+            core.replay.retract(row, feed -> feed > Change.OWN_RULES, said);
+            said.forEach(each -> had.put(new Match(row, each.feed, each.source), each));
+        }
+        if (change.count > 0 && change.kind == State.END && change.body.birth().isNone()) {
+            cutShort.add(new Match(row, change.feed, change.source));
         }
     }
 
-    /** Afterwards: all that was said of the moves that nobody says any more. */
-    List<Change> toLog(Core core) {
+    /** Afterwards: all that had been said of the moves that nobody says any more. */
+    List<Change> toLog() {
         List<Change> kept = new ArrayList<>();
         Set<List<Object>> done = new HashSet<>();
-        retracted
-                .asMap()
+        had.asMap()
                 .forEach((match, changes) -> changes.stream()
-                        .filter(KeptMoves::isMove)
+                        .filter(change -> isMove(change.kind, change.body))
                         .map(start -> start.body)
-                        .filter(move -> match.row.events.stream().noneMatch(event -> says(event, move.birth()))
+                        .filter(move -> !isStillSaid(match.row, move.birth())
                                 && isOldKeyStillDeleted(core, match.row, move)
                                 && done.add(List.of(match.row, move.birth())))
                         .findFirst()
                         .ifPresent(move -> changes.forEach(change -> kept.add(change.keptUnder(sourceOf(move))))));
         return kept;
+    }
+
+    private boolean isStillSaid(Row row, Tau birth) {
+        return row.events.stream()
+                .anyMatch(event -> event.stands()
+                        && isMove(event.kind, event.body)
+                        && event.body.birth().equals(birth)
+                        && !cutShort.contains(new Match(row, event.feed(), (int) event.source)));
     }
 
     /** Lists the rows of these logged deletes by their births, for {@link #isOldKeyStillDeleted}. */
@@ -65,7 +89,7 @@ final class KeptMoves {
     static List<Change> release(Core core, List<Change> arrived) {
         List<Change> own = new ArrayList<>(0);
         for (Change change : arrived) {
-            if (change.count > 0 && change.isFromNeighbour() && isMove(change)) {
+            if (change.count > 0 && change.isFromNeighbour() && isMove(change.kind, change.body)) {
                 List<Change> all = new ArrayList<>();
                 core.replay.retract(
                         core.rows.get(change.rel, core.plan.open(change.row)), feed -> feed == Change.OWN_RULES, all);
@@ -79,19 +103,12 @@ final class KeptMoves {
         return own;
     }
 
-    private static boolean isMove(Change change) {
-        return change.kind == State.START && change.body.exists() && change.body.isTakenOver();
+    private static boolean isMove(int kind, Claim body) {
+        return kind == State.START && body.exists() && body.isTakenOver();
     }
 
     private static int sourceOf(Claim move) {
         return Long.hashCode(move.birth().hash()) | 1;
-    }
-
-    private static boolean says(Event event, Tau birth) {
-        return event.stands()
-                && event.kind == State.START
-                && event.body.exists()
-                && event.body.birth().equals(birth);
     }
 
     /** The delete stays if it still has a way here, or if an earlier edition has kept it. */

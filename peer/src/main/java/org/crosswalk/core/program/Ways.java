@@ -58,6 +58,19 @@ public final class Ways {
         return lead(_ -> true, author, home, (_, between) -> isAnyUnbroken(between));
     }
 
+    /** Whether a dropped mapping was on a way from a table back to itself. A key that was corrected on that way stays so. */
+    public boolean hadCircled(int table) {
+        if (!atlas.numbers.hasDrops()) {
+            return false;
+        }
+        record Step(int table, boolean hasPassedADrop) {}
+        Iterable<Step> reached = Traverser.<Step>forGraph(step -> Iterables.transform(
+                        hops.computeIfAbsent(step.table, this::hopsTo).values(),
+                        hop -> new Step(hop.from, step.hasPassedADrop || hop.text.fate() == Fate.DROPPED)))
+                .breadthFirst(new Step(table, false));
+        return Iterables.contains(reached, new Step(table, true));
+    }
+
     private boolean isAnyUnbroken(List<Hop> between) {
         return between.stream().anyMatch(hop -> hop.stays() && !narrows(hop, between));
     }
