@@ -9,3 +9,5 @@
 **Fix.** A wave is marked whenever its speakers run from before the editions that are new (`Concern.rewritesThePast`). That replaces the list of kinds. See [frozen rows](../frozen-rows.md).
 
 **Test.** `RewrittenPastTest`.
+
+A source that has lost its disk has nothing to freeze. So `apply` now refuses a new type or rule above kept rows while their source is not ready (`KeptSourcesTest`). It asks for no copy there, since such a change seldom alters a row.

@@ -243,6 +243,17 @@ public record DefinitionChange(Network before, Network after) {
         return replaced;
     }
 
+    /** Whether a column that is there gets a type which stores its values otherwise. */
+    public boolean widensAType() {
+        return staying().stream()
+                .anyMatch(peer -> before.peer(peer).tables().values().stream()
+                        .anyMatch(old -> Streams.zip(
+                                        old.columns().stream(),
+                                        after.peer(peer).tables().getOrDefault(old.name(), old).columns().stream(),
+                                        (was, now) -> now.type().storesLike(was.type()))
+                                .anyMatch(isAlike -> !isAlike)));
+    }
+
     /** The peers that go through their rows before they answer again. */
     public SortedSet<String> rechecks() {
         return staying().stream()

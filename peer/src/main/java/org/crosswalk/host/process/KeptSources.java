@@ -29,7 +29,12 @@ final class KeptSources {
      * and each source answers that it is ready, and has ended its mapping.
      */
     static List<Mapping> requireSafe(Path folder, DefinitionChange change, boolean keepsRows, boolean areCopied) {
-        List<Version> threatened = rewritesThePast(change, keepsRows) ? reachedBy(change, keepsRows) : List.of();
+        boolean needsCopy = rewritesThePast(change, keepsRows);
+        // A new type or rule seldom alters a row. It needs a source that can keep them, and no copy.
+        List<Version> threatened =
+                needsCopy || change.widensAType() || !change.rechecks().isEmpty()
+                        ? reachedBy(change, keepsRows)
+                        : List.of();
         for (Version text : threatened) {
             Mapping mapping = text.mapping();
             Status source = statusOf(folder, change.before().peer(mapping.source()));
@@ -44,7 +49,7 @@ final class KeptSources {
                         ("nothing was changed, since %2$s still runs mapping %1$s, and would pass this change on to the rows that were kept of it."
                                         + " Bring the folder that %2$s runs from up to date, run 'crosswalk apply' there, and then make this change again")
                                 .formatted(mapping.name(), mapping.source()));
-            } else if (!areCopied) {
+            } else if (needsCopy && !areCopied) {
                 throw new IllegalArgumentException(
                         ("nothing was changed, since the rows that %3$s has kept of mapping %1$s could go or change if %2$s lost its disk before it has"
                                         + " taken this change. Add --copy-kept-rows FOLDER to save them first, or put that mapping back, so that they follow %2$s again")

@@ -136,6 +136,27 @@ class KeptSourcesTest {
         }
     }
 
+    @Test
+    void aNewRuleAtSouthWaitsUntilThatIsReadyAndNeedsNoCopy(@TempDir Path folder) throws Exception {
+        Site site = new Site(folder.resolve("network"), folder.resolve("data"));
+        describe(site);
+        try {
+            site.up();
+            Files.delete(site.net().resolve("mappings/on.map"));
+            run(0, "apply", site.net(), "--keep-rows");
+            site.kill("south");
+            Path schema = site.net().resolve("peers/south/schema.sql");
+            Files.writeString(schema, TestNetwork.SCHEMA.replace("NOT NULL", "NOT NULL UNIQUE"));
+
+            assertThat(run(1, "apply", site.net())).contains("nothing was changed", "Start south");
+
+            site.up();
+            run(0, "apply", site.net());
+        } finally {
+            site.down();
+        }
+    }
+
     private static void describe(Site site) throws IOException {
         new TestNetwork(site.net())
                 .campus("north")
