@@ -1,5 +1,6 @@
 package org.crosswalk.host.credentials;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,13 +46,15 @@ final class Register {
                 .add(certificate);
     }
 
-    /** Leaves out those that have expired, but for each peer's newest. */
+    /** Leaves out those that have expired, but for each peer's newest. The clock may be far ahead, so they must have expired before that one began too. */
     void save(Instant now) throws IOException, GeneralSecurityException {
         StringBuilder text = new StringBuilder();
         for (Map.Entry<String, List<X509Certificate>> peer : issued.entrySet()) {
+            Instant keptFrom = Comparators.min(
+                    now, peer.getValue().getLast().getNotBefore().toInstant());
             for (X509Certificate certificate : peer.getValue()) {
                 if (certificate.equals(peer.getValue().getLast())
-                        || certificate.getNotAfter().toInstant().isAfter(now)) {
+                        || certificate.getNotAfter().toInstant().isAfter(keptFrom)) {
                     text.append(
                             peer.getKey() + " " + Base64.getEncoder().encodeToString(certificate.getEncoded()) + "\n");
                 }

@@ -317,6 +317,14 @@ class IssuerTest {
     }
 
     @Test
+    void aCertificateFromBeforeSuchARenewalIsStillListedWhenItsPeerIsRevoked() throws IOException {
+        X509Certificate first = north.certificate();
+        inDays(400).renew();
+        issuer(network).revoke("north");
+        assertThat(north.revoked().serials()).contains(first.getSerialNumber());
+    }
+
+    @Test
     void aPeerWhoseFolderIsLostGetsNoNewKeys() throws IOException {
         PrivateFiles.deleteAll(north.folder());
         issuer(network.laptop("west")).ensure(List.of("west"));
