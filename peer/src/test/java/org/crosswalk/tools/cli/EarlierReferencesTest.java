@@ -72,6 +72,19 @@ class EarlierReferencesTest {
         }
     }
 
+    @Test
+    void aNewNumberThenDoublesNoStudentAtHerHome(@TempDir Path folder) throws Exception {
+        Site site = EarlierRelease.FORMAT_14.unpackOffice(folder);
+        try {
+            site.up("north", "office");
+            site.settle();
+            run(0, "sql", site.net(), "office", "UPDATE student SET no = 'S2'");
+            assertThatTheyAreUnder("S2", site, List.of("north"));
+        } finally {
+            site.down();
+        }
+    }
+
     private static void assertThatAllHaveThemUnder(String number, Site site) throws IOException {
         assertThatTheyAreUnder(number, site, List.of("laptop", "north", "south", "west"));
     }

@@ -70,6 +70,11 @@ enum EarlierRelease {
         return unpack(commit + "-references.zip", folder);
     }
 
+    /** What {@code make-office.sh} has entered, for format 14 alone. */
+    Site unpackOffice(Path folder) throws IOException {
+        return unpack(commit + "-office.zip", folder);
+    }
+
     /** Gives the peers free ports. */
     private static Site unpack(String name, Path folder) throws IOException {
         try (ZipInputStream zip = new ZipInputStream(EarlierRelease.class.getResourceAsStream("/formats/" + name))) {
