@@ -100,6 +100,7 @@ Begin with [third-core](third-core.md).
 | page | about |
 |---|---|
 | [named-parents](named-parents.md), [when-two-rows-are-one](when-two-rows-are-one.md), [new-keys](new-keys.md) | who a row is, through corrected numbers and codes |
+| [rows-that-are-cells](rows-that-are-cells.md) | sittings on a card, and a thesis that is a column of its student |
 | [identity-travels](identity-travels.md) | a reference names its parent, and a new number is an update |
 | [gathered-identity](gathered-identity.md) | a course that is made from exams keeps its edits under a new code |
 | [numbers-that-race](numbers-that-race.md) | new numbers beside other numbers, undos and holds |
