@@ -6,6 +6,7 @@ import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.model.network.Table;
+import org.crosswalk.model.value.Tau;
 
 /** Where a row at one peer is a cell at the next, as a sitting is on a card, the delete of the row and a NULL in the cell are one edit. */
 final class RowsAsCells {
@@ -24,6 +25,25 @@ final class RowsAsCells {
                 && formula.reads().stream()
                         .allMatch(spot -> spot.atom() == atom || target.roles[spot.atom()] != Target.Role.TWIN)
                 && part.isOnlyThereFor.stream().anyMatch(target.columnsReadOf(atom)::testBit);
+    }
+
+    /** How late the values are that an erasure ends in this column of the head, or in its row. */
+    static Tau reachOf(Erasure erasure, int column, Image row, Image.Witness witness) {
+        if (erasure.column() == Erasure.ROW && column != Erasure.ROW) {
+            // A row goes with its updates, and so do the cells that stand for it.
+            return row.cells().stream()
+                    .flatMap(List::stream)
+                    .filter(cell -> !cell.isInsert())
+                    .map(Cell::age)
+                    .reduce(erasure.until(), Tau::max);
+        }
+        // A row that was moved is younger than the value which it has taken along.
+        return erasure.column() != Erasure.ROW
+                        && column == Erasure.ROW
+                        && witness.claim().cell(erasure.column()) instanceof Cell seen
+                        && seen.age().isAtMost(erasure.until())
+                ? Tau.max(erasure.until(), witness.claim().latest())
+                : erasure.until();
     }
 
     /** Whether a NULL in this cell deletes the head's row. That row is a part which has nothing but this value, and cannot be without it. */
