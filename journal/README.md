@@ -91,6 +91,7 @@ Begin with [third-core](third-core.md).
 | [third-last-leaks](third-last-leaks.md) | the leaks that format 10 still had |
 | [changes-that-take-rows-back](changes-that-take-rows-back.md) | which changes need `--drop-rows` |
 | [changing-columns](changing-columns.md) | widening, renaming and dropping in place |
+| [judging-upgrades-and-changes](judging-upgrades-and-changes.md) | an upgrade against its twin, kept rows under all changes, and why one refusal stays |
 | [third-upgrade](third-upgrade.md) | translating the logs of earlier formats |
 | [third-old-logs](third-old-logs.md) | old placeholders and edits after an upgrade |
 | [third-migrations](third-migrations.md) | from format 10 on, stores are migrated in place |

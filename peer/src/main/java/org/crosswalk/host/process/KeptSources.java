@@ -47,7 +47,7 @@ final class KeptSources {
                     && Clocks.clockOf(source.definition()) < text.until().clock()) {
                 throw new IllegalArgumentException(
                         ("nothing was changed, since %2$s still runs mapping %1$s, and would pass this change on to the rows that were kept of it."
-                                        + " Bring the folder that %2$s runs from up to date, run 'crosswalk apply' there, and then make this change again")
+                                        + " Take this edit back, copy mappings/ and peers/ into the bundle of %2$s, run 'crosswalk apply' there, and then make this change again")
                                 .formatted(mapping.name(), mapping.source()));
             } else if (needsCopy && !areCopied) {
                 throw new IllegalArgumentException(
