@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The host's database counts as a laptop: what it has done to a visitor's exams gets home, also if the visit has ended meanwhile. */
 class AttachedVisitsTest extends WithLikeCampuses {
@@ -66,6 +67,38 @@ class AttachedVisitsTest extends WithLikeCampuses {
 
         awaitAtBoth(GRADES, "ART|4");
         assertThat(north("SELECT changes FROM crosswalk.orphaned")).contains("LAW");
+    }
+
+    @Test
+    @ExpectedToFail("a row that has left takes no new key")
+    void aNewNumberThatHasWaited() throws Exception {
+        stopAttach("north");
+        north("UPDATE guest SET number = 'S2'");
+        south("DELETE FROM visit");
+        attach("north");
+        registry.ok("wait");
+
+        assertThat(north("TABLE crosswalk.orphaned")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("a delete ends with the arrival that removes its row")
+    void aDeleteWhoseTransactionIsOpenAtTheEnd() throws Exception {
+        try (Connection application = postgres.connect("north");
+                Statement statement = application.createStatement()) {
+            statement.execute("BEGIN; DELETE FROM exam WHERE course = 'ART'");
+            south("DELETE FROM visit");
+            awaitRows("north", "SELECT count(*) FROM crosswalk.inbox", "1");
+            statement.execute("COMMIT");
+        }
+        awaitRows(
+                "north",
+                "SELECT count(*) FROM guest UNION ALL SELECT count(*) FROM crosswalk.outbox WHERE transaction IS NULL",
+                "0",
+                "0");
+        registry.ok("wait");
+
+        assertThat(registry.rows("south", GRADES)).containsExactly("LAW,5");
     }
 
     private void assertThatSheHasLeft() throws Exception {

@@ -1,13 +1,30 @@
 package org.crosswalk.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.crosswalk.host.client.Addresses;
+import org.crosswalk.host.client.ApiException;
 import org.crosswalk.host.client.PeerClient;
 import org.crosswalk.host.client.RemoteTables;
+import org.crosswalk.host.definition.NetworkReader;
+import org.crosswalk.model.network.Peer;
+import org.crosswalk.tools.sheet.CheckedSheet;
+import org.crosswalk.tools.sheet.Import;
+import org.crosswalk.tools.sheet.Progress;
+import org.crosswalk.tools.sheet.SheetOptions;
 import org.crosswalk.tools.shell.ShellSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +127,58 @@ class SeenRowsTest extends WithOwnNetwork {
             passHerNumberOn();
             assertThat(clerk.edit(expect, erase)).startsWith("409").contains("stale", "another row");
         }
+    }
+
+    @Test
+    void anUpsertStopsIfHerNumberPassesOnBeforeItsBatchIsCommitted() throws Exception {
+        HttpServer relay = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        AtomicBoolean hasPassed = new AtomicBoolean();
+        PeerClient client = PeerClient.of(registry.folder, registry.network.peer("north"));
+        relay.createContext("/", exchange -> {
+            try (exchange) {
+                String path = exchange.getRequestURI().toString();
+                if (path.equals("/v1/transactions") && !hasPassed.getAndSet(true)) {
+                    passHerNumberOn();
+                }
+                pass(exchange, client);
+            }
+        });
+        relay.start();
+        try {
+            Peer north = NetworkReader.read(Map.of(
+                            "peers/north/peer.toml",
+                            "api = '127.0.0.1:" + relay.getAddress().getPort() + "'",
+                            "peers/north/schema.sql",
+                            Files.readString(registry.folder.resolve("peers/north/schema.sql"))))
+                    .peer("north");
+            RemoteTables remote = new RemoteTables(north, PeerClient.of(registry.folder, north));
+            Progress progress = new Progress(new PrintWriter(Writer.nullWriter()));
+            SheetOptions options = new SheetOptions(UTF_8, Map.of(), null, null, null, null, SheetOptions.Mode.UPSERT);
+            CheckedSheet sheet =
+                    CheckedSheet.read(sheet("student,course,grade", "R1,LAW,9"), remote, "exam", options, 0, progress);
+
+            assertThatThrownBy(() -> new Import(remote, new Import.Plan(true, null), progress).run(sheet))
+                    .hasMessageContaining("has become another row");
+        } finally {
+            relay.stop(0);
+        }
+        assertThat(registry.rows("north", GRADES)).containsExactly("Ada,LAW,", "Bob,LAW,");
+    }
+
+    private static void pass(HttpExchange exchange, PeerClient client) throws IOException {
+        String answer;
+        try {
+            answer = client.send(
+                            "POST",
+                            exchange.getRequestURI().toString(),
+                            exchange.getRequestBody().readAllBytes())
+                    .toString();
+            exchange.sendResponseHeaders(200, 0);
+        } catch (ApiException e) {
+            answer = "{\"error\": {\"code\": \"" + e.code() + "\"}}";
+            exchange.sendResponseHeaders(e.status(), 0);
+        }
+        exchange.getResponseBody().write(answer.getBytes(UTF_8));
     }
 
     private void passHerNumberOn() {
