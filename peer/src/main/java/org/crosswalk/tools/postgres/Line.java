@@ -1,5 +1,6 @@
 package org.crosswalk.tools.postgres;
 
+import com.google.common.collect.Comparators;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +11,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.input.ProxyInputStream;
 
 /** The socket of one connection, which knows when bytes have last moved on it. The driver loads its factory by name, so that is public. */
@@ -26,6 +26,11 @@ public final class Line {
     private volatile long dueNs = System.nanoTime();
     private volatile long usedNs = dueNs;
     private volatile Runnable afterARead = () -> {};
+
+    /** For how long so many bytes may be on their way after they were written. */
+    static Duration timeInBuffers(long bytes) {
+        return Comparators.min(Duration.ofSeconds(bytes).dividedBy(SLOWEST_BYTES_A_SECOND), MOST_TIME_IN_BUFFERS);
+    }
 
     /** The first connection that this opens is the line's. */
     Connection open(Database database, Map<String, String> driverOptions) throws SQLException {
@@ -58,10 +63,7 @@ public final class Line {
     private void noteWritten(int bytes) {
         long nowNs = System.nanoTime();
         long fromNs = bytes == BYTES_A_WRITE && nowNs - dueNs > 0 ? nowNs : dueNs;
-        dueNs = nowNs
-                + Math.min(
-                        fromNs - nowNs + TimeUnit.SECONDS.toNanos(bytes) / SLOWEST_BYTES_A_SECOND,
-                        MOST_TIME_IN_BUFFERS.toNanos());
+        dueNs = nowNs + Math.min(fromNs - nowNs + timeInBuffers(bytes).toNanos(), MOST_TIME_IN_BUFFERS.toNanos());
     }
 
     /** Makes the socket of the line that is being opened. */

@@ -64,7 +64,15 @@ final class RowWriter implements RefusedTransactions.Side {
 
     @Override
     public Optional<String> apply(UUID id, Changes arrival) throws SQLException, IOException {
-        session.run("SET LOCAL idle_in_transaction_session_timeout = " + LONGEST_SILENCE.toMillis());
+        // PostgreSQL counts from when it has put the old rows into the line's buffers.
+        long chars = arrival.list().stream()
+                .map(RowChange::before)
+                .filter(Objects::nonNull)
+                .flatMap(List::stream)
+                .mapToLong(value -> value instanceof Value.Text(String text) ? text.length() : Long.BYTES)
+                .sum();
+        session.run("SET LOCAL idle_in_transaction_session_timeout = "
+                + LONGEST_SILENCE.plus(Line.timeInBuffers(chars)).toMillis());
         return apply(arrival, false);
     }
 

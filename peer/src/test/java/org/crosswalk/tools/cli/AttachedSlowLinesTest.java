@@ -37,6 +37,23 @@ class AttachedSlowLinesTest extends WithLikeCampuses {
     }
 
     @Test
+    void soDoesAnArrivalThatReadsOneWhileItHasLocks() throws Exception {
+        mostRows = 100_000;
+        north("INSERT INTO sitting (id, note) VALUES (1, " + LONG_TEXT + ")");
+        try (Firewall firewall = new Firewall(postgres.port)) {
+            startAttach("north", firewall.port());
+            await("attach has started", () -> said("north").contains("Attached"));
+            registry.ok("wait");
+            firewall.slowDownAfter("FOR NO KEY UPDATE", BYTES_A_SECOND);
+            south("UPDATE sitting SET seats = 9");
+
+            awaitRows("north", "SELECT seats FROM sitting", "9");
+            assertThat(said("north")).doesNotContain("Trying again");
+            stopAttach("north");
+        }
+    }
+
+    @Test
     void oneThatDiesAmidAStatementIsMadeAgain() throws Exception {
         try (Firewall firewall = new Firewall(postgres.port)) {
             startAttach("north", firewall.port());

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -19,6 +20,7 @@ final class Firewall implements AutoCloseable {
     private volatile int forgettings;
     private volatile int bytesASecond = Integer.MAX_VALUE;
     private volatile String fatalWords = "";
+    private volatile Map.Entry<String, Integer> laterRate = Map.entry("", Integer.MAX_VALUE);
 
     Firewall(int target) throws IOException {
         Thread.ofVirtual().start(() -> {
@@ -54,6 +56,10 @@ final class Firewall implements AutoCloseable {
                     to.getOutputStream().write(bytes, 0, fatal);
                     return;
                 }
+                if (!laterRate.getKey().isEmpty()
+                        && new String(bytes, 0, count, ISO_8859_1).contains(laterRate.getKey())) {
+                    slowDownTo(laterRate.getValue());
+                }
                 to.getOutputStream().write(bytes, 0, count);
                 LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(count) / bytesASecond);
             }
@@ -68,6 +74,10 @@ final class Firewall implements AutoCloseable {
 
     void slowDownTo(int rate) {
         bytesASecond = rate;
+    }
+
+    void slowDownAfter(String words, int rate) {
+        laterRate = Map.entry(words, rate);
     }
 
     /** Once these words come, it passes on what stands before them, and forgets all. */
