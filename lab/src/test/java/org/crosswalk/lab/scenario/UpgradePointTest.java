@@ -68,6 +68,18 @@ class UpgradePointTest {
                 .containsOnly(Verdict.SAME);
     }
 
+    /** That release stored a corrected key as it was sent, and today's stores it otherwise. */
+    @Test
+    void aCorrectedKeyOfFormat17CanBeTakenBack() throws IOException {
+        Recording recording = Recording.read(
+                Recording.fileOf(FOLDER.resolve("518cc288"), "a-visit-after-a-new-number-brings-her-exams"));
+
+        assertThat(new UpgradeJudge(recording).judge(UpgradePoint.Moment.AT_REST))
+                .filteredOn(result -> result.verdict() != Verdict.NOT_JUDGED)
+                .extracting(UpgradeJudge.Result::verdict)
+                .containsExactly(Verdict.AS_RETYPED);
+    }
+
     /** Such a swap is refused now, so only an old log has one, and the judge cannot retype it. */
     @Test
     void aSwapThatAHostMadeInOneTransactionUnderFormat16Stands() throws IOException {

@@ -39,7 +39,7 @@ final class Inputs {
                 change.txn,
                 Event.source(change.feed, change.source),
                 change.kind,
-                CorrectedKey.asLanded(row.rel, row.key, change.body),
+                asStored(row, change),
                 false);
         if (isOwnDelete(event) && change.count > 0) {
             hearLaterMembers(row, change.tau.txn(), serial);
@@ -47,6 +47,21 @@ final class Inputs {
         row.put(event, change.count > 0, serial);
         rows.changed(row);
         rows.noteNeeds(row, change.body.needs(change.txn));
+    }
+
+    /** Earlier formats stored a claim as it was sent. Its retraction must find it so. */
+    private static Claim asStored(Row row, Change change) {
+        Claim landed = CorrectedKey.asLanded(row.rel, row.key, change.body);
+        long source = Event.source(change.feed, change.source);
+        boolean isStoredAsSent = change.count < 0
+                && !landed.equals(change.body)
+                && row.events.stream()
+                        .anyMatch(event -> event.stands()
+                                && event.source == source
+                                && event.tau.equals(change.tau)
+                                && event.kind == change.kind
+                                && event.body.equals(change.body));
+        return isStoredAsSent ? change.body : landed;
     }
 
     private void count(Row row, Change change, Replay.Filing filing) {
