@@ -32,6 +32,7 @@ final class VisiblePages {
         List<Step.Change> found = new ArrayList<>();
         Key after = afterKey == null ? null : rows.get(rel, storedKey(rel, afterKey)).id;
         long weight = 0;
+        Row last = null;
         while (weight < limit) {
             List<Row> page = rows.page(rel, after, ITEMS_AT_ONCE);
             if (page.isEmpty()) {
@@ -41,11 +42,14 @@ final class VisiblePages {
                 if (weight < limit && visibility.view(row) instanceof Value[] shown) {
                     found.add(new Step.Change(rel.table, EditRunner.pick(shown, rel.key), List.of(shown)));
                     weight += found.getLast().weight();
+                    last = row;
                 }
             }
             after = page.getLast().id;
             rows.trim();
         }
+        assert last == null || storedKey(rel, found.getLast().key()).equals(last.key)
+                : "a row shows with the key of another, so the next page would not begin after it";
         return found;
     }
 
