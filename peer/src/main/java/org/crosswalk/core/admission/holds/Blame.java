@@ -93,6 +93,24 @@ final class Blame {
                         && visibility.isPending(event.born));
     }
 
+    /**
+     * Whether a writer has only given another key to a child that had this parent before a remote writer removed that. So a new code for
+     * an exam's course lets no held delete of its student through.
+     */
+    boolean hasOnlyMoved(Tau writer, Row child, int[] reference, Row parent, Tau remover) {
+        if (!visibility.isRemote(remover)
+                || !remover.isBefore(writer.txn())
+                || !(visibility.tables().row(child.rel, child.key) instanceof Image moved)
+                || !moved.support().movers().has(writer.txn())) {
+            return false;
+        }
+        return Arrays.stream(reference)
+                .mapToObj(moved::winner)
+                .allMatch(cell -> cell.age().isBefore(remover)
+                        && parent.state().lives(parent.rel).stream()
+                                .anyMatch(life -> life.births().any(cell.parent()::has)));
+    }
+
     /** The items that may have been the parent with these values. */
     List<Row> formerParents(Columns parent, Value[] values) {
         return formerHolders(parent.access(), Constraints.probe(parent, values));
