@@ -63,6 +63,7 @@ public final class Collisions {
         return winner.isInsert()
                 && cells.stream()
                         .anyMatch(loser -> loser.kind() == Cell.Kind.ENTERED
+                                && !loser.isCorrection()
                                 && !loser.value().equals(winner.value())
                                 && areRivals(winner, loser));
     }

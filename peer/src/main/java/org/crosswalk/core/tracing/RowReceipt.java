@@ -1,6 +1,7 @@
 package org.crosswalk.core.tracing;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Observer;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.core.replay.Event;
 import org.crosswalk.core.replay.Row;
@@ -177,6 +179,10 @@ final class RowReceipt {
 
     /** Its values that do not show, and then those that its insert has displaced. */
     List<Loss> losses() {
+        return Stream.concat(lossesInCells().stream(), lostKeys()).toList();
+    }
+
+    private List<Loss> lossesInCells() {
         if (entries.isEmpty() || rel.isBindings()) {
             return entries.stream().flatMap(entry -> lostFill(entry).stream()).toList();
         }
@@ -191,6 +197,7 @@ final class RowReceipt {
                         overridden(row),
                         beatenNulls(),
                         ofCorrections,
+                        inDeletedCopy(),
                         contests.stream().filter(loss -> loss.isDisplacedBy(name)))
                 .flatMap(Function.identity())
                 .toList();
@@ -252,6 +259,47 @@ final class RowReceipt {
                                     entry,
                                     new Fate(Explanation.State.LOST, by, "the value of " + by + " beats a NULL"));
                         }));
+    }
+
+    /** Values that came when their row had been deleted here. The row may have got another key since, and so have left no hidden copy under this one. */
+    private Stream<Loss> inDeletedCopy() {
+        return entries.stream()
+                .filter(entry -> shown == null && entry.column != Authorship.ROW)
+                .flatMap(entry -> ghostOf(entry)
+                        .filter(ghost -> ghost.isDeleted() && ghost.left().isBefore(txn) && hasLeftByAnother(ghost))
+                        .map(ghost -> removed(entry, ghost.left(), " has deleted the row here"))
+                        .stream());
+    }
+
+    /** The corrections of a key that its row does not show, unless their origin has given it another since. */
+    private Stream<Loss> lostKeys() {
+        return events.stream()
+                .filter(event -> !rel.isBindings() && Authorship.gives(event.kind))
+                .flatMap(event -> Arrays.stream(rel.key)
+                        .boxed()
+                        .flatMap(column -> Authorship.cells(event.body, column)
+                                .filter(cell -> cell.verb() == Cell.Verb.CORRECTION
+                                        && cell.author().equals(txn)
+                                        && cell.value().isReal())
+                                .map(cell -> new Entry(event, column, cell))))
+                .flatMap(entry -> lostKey(entry).stream());
+    }
+
+    private Optional<Loss> lostKey(Entry entry) {
+        Tables tables = traced.visibility().tables();
+        List<Image> rows = tables.liveKeysOf(rel, item.key, entry.event.body.birth())
+                .flatMap(present -> Stream.ofNullable(tables.row(rel, present)))
+                .toList();
+        if (rows.isEmpty()
+                || rows.stream()
+                        .map(row -> row.winner(entry.column))
+                        .anyMatch(part -> part.value().equals(entry.cell.value())
+                                || (part.author().origin() == txn.origin()
+                                        && part.author().isAfter(txn)))) {
+            return Optional.empty();
+        }
+        String present = rel.table.describe(rel.table.key(), rows.getFirst().at(rel.key));
+        return Optional.of(loss(entry, new Fate(Explanation.State.LOST, null, "the row is " + present)));
     }
 
     /** A correction whose row was deleted here, or that has left its cell with nothing later in its place. */
