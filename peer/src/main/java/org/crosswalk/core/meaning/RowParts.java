@@ -11,7 +11,6 @@ final class RowParts {
     static boolean leavesItToAnother(Target target, Image row, Image.Witness witness) {
         return row.witnesses().size() > 1
                 && row.witnesses().stream()
-                        .filter(other -> other.part().equals(witness.part()))
                         .anyMatch(other -> givesWhatIsNeeded(target, row, other, witness)
                                 || givesWhatIsRead(target, row.rel(), other, witness));
     }
@@ -29,13 +28,16 @@ final class RowParts {
                 : witness.claim().cell(column) instanceof Cell given && given.kind() != Cell.Kind.NULL;
     }
 
-    /** Another peer's entry of the whole row speaks all the same, so that the two can part further on. */
+    /**
+     * Another peer's entry of the whole row speaks all the same, so that the two can part further on. The whole speaks for a value that was typed beside
+     * the parts, since a part would take that to its own home.
+     */
     private static boolean givesWhatIsRead(Target target, Rel rel, Image.Witness one, Image.Witness other) {
         return !other.statement().isOwn()
                 && other.statement().isEntry()
                 && one.statement().isEntry()
                 && !saysAnythingFor(target, rel, other)
-                && saysAnythingFor(target, rel, one)
+                && (saysAnythingFor(target, rel, one) || (isOnlyAPart(rel, other) && !isOnlyAPart(rel, one)))
                 && one.claim().support().taint().equals(other.claim().support().taint())
                 && (Derivation.birthOfAnchor(target, one).equals(Derivation.birthOfAnchor(target, other))
                         || isOnlyAPart(rel, other));
