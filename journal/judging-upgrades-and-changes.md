@@ -14,15 +14,20 @@ The scenarios are the histories, and what they expect is the twin. `--sequel` ad
 
 | from 518cc288, during the round | points | same | now as the twin | short, as the old release is | stale |
 |---|---|---|---|---|---|
-RESULTS
+| the scenarios, at bc491739 | 6,557 | 6,470 | 29 | 26 | not yet asked |
+| one sequel of each, at d46147e6 | 1,646 | 1,635 | 2 | 6 | 0 |
+| the scenarios, at 1c590eb6, stopped before the end | not counted | not counted | 50 | 52 | 5 |
 
-The first sequels failed on their own names for placeholders, which two rows could pair with either way. One sequel never came to rest on either release, with no upgrade: in `a-value-that-changes-places-keeps-nothing-alive`, north inserts `('N2', 'N2')`, the office `('N3', 'N1')`, and north sets the partner of `'N1'` to `'N2'`.
+The other 32 points of the first line failed in the judge, which read old backups as format 9, and pass since. The other three of the second failed on names for placeholders. In the third, one more point became right only in part.
+Those five stale points were [one regression](bugs/an-upgrade-could-not-take-back-a-corrected-key.md), and are now as the twin. The short ones are mostly moves and corrections that the old release had logged with less than today's.
+
+Two rows could pair with those names either way, so a sequel now names only what it can tell apart. One sequel never came to rest on either release, with no upgrade: in `a-value-that-changes-places-keeps-nothing-alive`, north inserts `('N2', 'N2')`, the office `('N3', 'N1')`, and north sets the partner of `'N1'` to `'N2'`.
 
 **What it cannot see.** All peers are upgraded at once. The sequel makes one edit in a transaction, and lets the network rest after each. It needs a built checkout of the old release, so the tests play only kept recordings.
 
 ## Kept rows
 
-`RandomKeptRowsTest` knows the answer without an engine: the rows as they were, with their holder's edits. On the code from before [the rule](frozen-rows.md) for waves that rewrite the past, 1 of 60 seeds failed. KEPTRESULT
+`RandomKeptRowsTest` knows the answer without an engine: the rows as they were, with their holder's edits. On the code from before [the rule](frozen-rows.md) for waves that rewrite the past, 1 of 60 seeds failed. Seeds 1000 to 1499 pass at 1c590eb6.
 
 ## Removing a mapping and putting it back
 
