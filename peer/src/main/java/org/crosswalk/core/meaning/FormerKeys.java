@@ -20,10 +20,13 @@ final class FormerKeys {
 
     static boolean mayBeIn(Rel rel, State item) {
         return rel.naming == null
-                && (rel.isParent
-                        ? item.wasRenamed
-                        : rel.hasOneRowForABirth && rel.canBeRekeyed() && !item.marks.isEmpty())
+                && (rel.isParent ? item.wasRenamed : rel.hasOneRowForABirth && rel.canBeRekeyed() && mayBeEdited(item))
                 && newNumbers(rel, item).findAny().isPresent();
+    }
+
+    private static boolean mayBeEdited(State item) {
+        return !item.marks.isEmpty()
+                || item.inputs.stream().anyMatch(input -> !input.claim().exists());
     }
 
     /** The own ones, and those that have come back for a row that had left this key already. */
@@ -50,7 +53,11 @@ final class FormerKeys {
                         .filter(column -> !life.isRekeyed
                                 && patch.cell(column) instanceof Cell cell
                                 && cell.hasComeHome()
-                                && (cell.age().isAfter(life.left) || hasOutlastedAnUndo(cell, life)))
+                                && (cell.age().isAfter(life.left)
+                                        || hasOutlastedAnUndo(cell, life)
+                                        || (!rel.isParent
+                                                && !life.isLive()
+                                                && !life.statements.getFirst().isOwn())))
                         .mapToObj(column -> new Mark(patch.birth(), column, requireNonNull(patch.cell(column)))));
     }
 
@@ -132,7 +139,7 @@ final class FormerKeys {
             if (lacks(rel, row.life(), mark)) {
                 give(speaker, row.key(), mark, number);
             } else if (!rel.isParent && outlastedKey(speaker, mark, row, selves) instanceof Tau rekeyed) {
-                give(speaker, row.key(), mark, number.needing(Stamps.of(rekeyed)));
+                give(speaker, row.key(), mark, number.needing(Stamps.of(rekeyed).with(Stamps.of(row.life().since))));
             }
         }
     }
@@ -165,7 +172,7 @@ final class FormerKeys {
                 .anyMatch(theirs -> isSame(theirs, move.cell()));
         boolean isReplacedHere = row.life().marks.stream()
                 .anyMatch(later ->
-                        later.column() == move.column() && later.stamp().isAtLeast(move.stamp()));
+                        later.column() == move.column() && later.stamp().isAfter(move.stamp()));
         return isFollowed || isReplacedHere || !(row.life().isLive() || row.life().isRekeyed)
                 ? null
                 : given(row, move, place)
