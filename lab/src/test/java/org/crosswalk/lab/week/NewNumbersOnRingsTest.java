@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new number changes nothing else, on any ring of grading week's families, whether her home or a host gives it. {@code -Dseeds=N} plays more. */
 class NewNumbersOnRingsTest {
@@ -17,6 +19,17 @@ class NewNumbersOnRingsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void aNewNumberChangesNothingElse(int seed) {
+        play(seed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a host's new number makes an exam's claims flip until the chase is stopped, though every row is right")
+    void statusNamesNoStoppedMapping() {
+        assertThat(play(573).stopped()).isEmpty();
+    }
+
+    private static RingOfFamilies play(int seed) {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         RingOfFamilies ring = new RingOfFamilies(random);
         List<Campus> campuses = ring.campuses;
@@ -40,5 +53,6 @@ class NewNumbersOnRingsTest {
 
             assertThat(ring.shown()).containsExactlyInAnyOrderElementsOf(expected);
         }
+        return ring;
     }
 }
