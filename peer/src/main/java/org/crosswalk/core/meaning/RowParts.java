@@ -36,6 +36,7 @@ final class RowParts {
         return !other.statement().isOwn()
                 && other.statement().isEntry()
                 && one.statement().isEntry()
+                && !one.claim().birth().equals(other.claim().birth())
                 && !saysAnythingFor(target, rel, other)
                 && (saysAnythingFor(target, rel, one) || (isOnlyAPart(rel, other) && !isOnlyAPart(rel, one)))
                 && one.claim().support().taint().equals(other.claim().support().taint())
