@@ -9,3 +9,5 @@
 **Fix.** In `RowParts`, a support that is only a part leaves such a head to the whole, under whatever spelling that is stored.
 
 **Tests.** `a-first-resit-on-a-card-leaves-a-far-campuss-first-sitting-alone`, `a-regraded-resit-with-an-id-leaves-the-first-sitting-alone` and `a-sitting-is-no-exam-on-a-card-whose-course-has-an-id`.
+
+A resit with an id of its own was no part at all, since `RowColumns` asked only its key. It spoke for the whole exam, and a new course code then lost it everywhere (seed 3). A `UNIQUE` rule now counts as the key does. `a-resit-with-an-id-outlasts-a-new-course-code-beside-a-card` shows that.
