@@ -239,7 +239,6 @@ final class LaptopRights {
                 .mapToObj(place -> cells.getOrDefault(rel.key[place], key.get(place)))
                 .toList();
         return change.body.exists()
-                || !rel.isParent
                 || corrected.equals(key)
                 || past.rows(rel, rel.table.key(), corrected).stream()
                         .filter(rival -> !births(rival).contains(change.body.birth()))
