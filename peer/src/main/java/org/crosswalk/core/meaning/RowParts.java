@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.model.network.Mapping.Term;
@@ -18,12 +19,18 @@ final class RowParts {
     /** A match rests on the supports that give the cells without which there would be none. */
     private static boolean givesWhatIsNeeded(Target target, Image row, Image.Witness one, Image.Witness other) {
         return !target.needed.isEmpty()
-                && target.needed.stream().allMatch(column -> gives(row, one, column) && !gives(row, other, column));
+                && target.needed.stream()
+                        .allMatch(column -> gives(target, row, one, column) && !gives(target, row, other, column));
     }
 
-    private static boolean gives(Image row, Image.Witness witness, int column) {
+    /** An own entry has a share in the part as soon as any of its values was typed here. */
+    private static boolean gives(Target target, Image row, Image.Witness witness, int column) {
         return witness.statement().isOwn()
-                ? row.cells().get(column).stream()
+                ? Arrays.stream(target.rule.terms[target.anchor])
+                        .map(Term::column)
+                        .filter(read ->
+                                row.rel().keyPlace[read] < 0 && !row.rel().isName(read))
+                        .flatMap(read -> row.cells().get(read).stream())
                         .anyMatch(cell -> cell.route().size() == 1 && cell.kind() != Cell.Kind.NULL)
                 : witness.claim().cell(column) instanceof Cell given && given.kind() != Cell.Kind.NULL;
     }
@@ -53,7 +60,7 @@ final class RowParts {
         return false;
     }
 
-    private static boolean isOnlyAPart(Rel rel, Image.Witness witness) {
+    static boolean isOnlyAPart(Rel rel, Image.Witness witness) {
         return rel.standsForARow.stream().anyMatch(column -> says(rel, witness, column))
                 && IntStream.range(0, rel.width)
                         .allMatch(column -> rel.standsForARow.get(column) || !says(rel, witness, column));
