@@ -30,7 +30,7 @@ Of the 45, 17 are of a card with a `CHECK` that one sitting is there. Most of th
 - Hiding the correction at once took it back from home too, so a new attempt number lost it. Lapsed matches see it all the same.
 - Making each first value between two cards an insert left it behind when the card's owner gave a new number.
 - An accepted delete of any part could clear its columns. An address without a city is still a row, so only a part that is there for its value does.
-- An accepted NULL could delete any row that needs the value. It would delete a student for her name, so the row must be a part, and have nothing else.
+- An accepted NULL could delete any row that needs the value. It would delete a student for her name, so the row must be a part, with no column that the mapping leaves out.
 
 **Cost.** A home in a mapping that reads a table twice has three more bytes or so. A card stores one erasure for each column whose row has ended. No other table stores or sends more.
 

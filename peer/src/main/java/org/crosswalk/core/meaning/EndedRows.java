@@ -20,7 +20,7 @@ final class EndedRows {
         for (int c = rel.standsForARow.nextSetBit(0); c >= 0; c = rel.standsForARow.nextSetBit(c + 1)) {
             int code = Erasure.ROW_OF_A_COLUMN - c;
             if (former != null
-                    && isGiven(former.statements.stream(), c, Life.NOW)
+                    && isGiven(lessEchoes(rel, former, c), c, Life.NOW)
                     && !isGiven(life.statements.stream(), c, Life.NOW)) {
                 ends = State.plus(ends, new Erasure(life.birth, code, state.txn, Tau.NONE, false));
                 continue;
@@ -98,6 +98,16 @@ final class EndedRows {
             }
         });
         return new Image(row.rel(), row.parts(), row.witnesses(), cells, values);
+    }
+
+    /** A first value that was typed here and has come round is no row of another peer's. */
+    private static Stream<Statement> lessEchoes(Rel rel, Life life, int column) {
+        return life.statements.stream()
+                .filter(support -> !(support.claim().cell(column) instanceof Cell said
+                        && said.isCorrection()
+                        && said.author().origin() == rel.peer
+                        && life.marks.stream()
+                                .anyMatch(mark -> mark.column() == column && !replacesARowsValue(mark.cell()))));
     }
 
     /** Whether a support that was entered up to some time gives the column a value. */

@@ -19,8 +19,19 @@ final class RowParts {
     /** A match rests on the supports that give the cells without which there would be none. */
     private static boolean givesWhatIsNeeded(Target target, Image row, Image.Witness one, Image.Witness other) {
         return !target.needed.isEmpty()
+                && !bringsAnUpdate(target, other)
                 && target.needed.stream()
                         .allMatch(column -> gives(target, row, one, column) && !gives(target, row, other, column));
+    }
+
+    /** Such a value belongs to its own entry, and no other would pass it on. */
+    private static boolean bringsAnUpdate(Target target, Image.Witness witness) {
+        return Arrays.stream(target.rule.terms[target.anchor])
+                .anyMatch(term -> witness.claim().cell(term.column()) instanceof Cell said
+                        && said.verb() == Cell.Verb.UPDATE
+                        && said.kind() == Cell.Kind.ENTERED
+                        && !said.namesItsParent()
+                        && !said.route().isCopy);
     }
 
     /** An own entry has a share in the part as soon as any of its values was typed here. */

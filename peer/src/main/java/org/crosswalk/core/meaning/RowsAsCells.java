@@ -46,7 +46,7 @@ final class RowsAsCells {
                 : erasure.until();
     }
 
-    /** Whether a NULL in this cell deletes the head's row. That row is a part which has nothing but this value, and cannot be without it. */
+    /** Whether a NULL in this cell deletes the head's row. That row is a part which cannot be without this value, and has no column that the mapping leaves out. */
     static boolean deletes(Target target, Spot cell, Target.Formula formula) {
         Table table = target.atom.table();
         return cell.atom() == target.anchor
@@ -56,7 +56,7 @@ final class RowsAsCells {
                 && (!target.rivals.isEmpty() || table.key().stream().anyMatch(key -> Rule.isReference(table, key)))
                 && table.columns().get(formula.column()).notNull()
                 && IntStream.range(0, table.columns().size())
-                        .allMatch(column ->
-                                column == formula.column() || table.key().contains(column));
+                        .allMatch(column -> (column < target.formulas.length && target.formulas[column] != null)
+                                || table.key().contains(column));
     }
 }

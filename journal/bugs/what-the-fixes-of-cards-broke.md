@@ -1,0 +1,12 @@
+# What the fixes of cards broke
+
+**Found by** a tester who played sittings of two columns, and cards that are copied whole. The earlier judge had neither. Each passed at 518cc288.
+
+| how it showed | cause and fix | test |
+|---|---|---|
+| An update of a part's second column never got home | Its author's entry had left the part to another, which does not pass that value on. An entry with an update speaks too | `1-a-correction-of-a-parts-second-column-gets-home`, `1-an-update-of-a-parts-second-column-passes-a-relay` |
+| A first exam took a new number back | A part that repeats a name counted as an entry, and hid the correction | `1-a-first-exam-takes-no-far-cards-new-number-back` |
+| A first sitting took back the resit's regrade | It took the student's birth from its echo, as the resit had | `1-a-first-sitting-takes-no-regrade-of-the-resit-back` |
+| A grade was refused after a NULL | It was marked as replacing a row's value, though the support gave only a NULL | `3-a-grade-is-typed-on-a-card-after-an-accepted-null` |
+| An undo emptied a column | The end of an own first value's echo counted as the end of a row | `4-an-undo-on-a-card-brings-back-its-first-value` |
+| An accepted NULL was held | A sitting with a second mapped column was not deleted | `4-an-accepted-null-deletes-a-sitting-of-two-columns` |
