@@ -8,4 +8,4 @@
 
 **Fix.** It is also refused if the new row was entered later without a value there.
 
-**Test.** `1-the-undo-of-a-null-is-refused-after-a-takeover`
+**Test.** `1-the-undo-of-a-null-follows-a-moved-exam`. The undo takes effect now that [a moved exam is the same exam](../what-an-author-saw.md).
