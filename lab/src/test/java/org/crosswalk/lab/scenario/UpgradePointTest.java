@@ -72,7 +72,7 @@ class UpgradePointTest {
     @Test
     void aCorrectedKeyOfFormat17CanBeTakenBack() throws IOException {
         Recording recording = Recording.read(
-                Recording.fileOf(FOLDER.resolve("518cc288"), "a-visit-after-a-new-number-brings-her-exams"));
+                Recording.fileOf(FOLDER.resolve("518cc288/mended"), "a-visit-after-a-new-number-brings-her-exams"));
 
         assertThat(new UpgradeJudge(recording).judge(UpgradePoint.Moment.AT_REST))
                 .filteredOn(result -> result.verdict() != Verdict.NOT_JUDGED)
