@@ -22,7 +22,7 @@ And only marks and patches were sorted out, while an echo in a support kept the 
 With a claim for each entry, a hub of n campuses says n² claims of one course, and works them all out at each step. That was reasoned, and not measured. So four still travel, and the last names the births of the others.
 A new code then says that it is for all of them, and the hub applies it. A bound in time in the place of that list was dropped, since an offline entry with an earlier stamp would count as seen.
 
-The limit still decides one case. If the author saw only some of the entries that later turn out not to travel, its peer has no support of theirs to part, and the code goes to the whole row.
+The limit still decides one case. If the author saw only some of the entries that later turn out not to travel, its peer has no support of theirs to part, and the code is listed as an orphan.
 Making one up from the last entry's claim would give it that one's route and values, and was not tried.
 
 Applying a new number to every entry that it names had one bad effect, which a tester found. A copy that had already left gave its birth to the entry that followed it, and the two flipped until the row was withheld.
