@@ -11,6 +11,10 @@
 | An undo emptied a column | The end of an own first value's echo counted as the end of a row | `4-an-undo-on-a-card-brings-back-its-first-value` |
 | An accepted NULL was held | A sitting with a second mapped column was not deleted | `4-an-accepted-null-deletes-a-sitting-of-two-columns` |
 
+## Two upgrades that took a regrade back
+
+Format 17 named a sitting by the birth of the card that had returned it. A relay's correction names that birth, so `RowColumns` also allows it where a sitting has several columns. A new number for the student ended only that echo, and the sitting stayed under the old key and followed her. `Transition` gives it the edits that name the echo. Ending the sitting instead is wrong: home's later regrades are logged under the old key. `UpgradePointTest` has the three recordings.
+
 ## What is left
 
 These were right at 518cc288. Each is a scenario that fails today.
@@ -206,30 +210,3 @@ b shows exam: ('N11', 2, 14, 15)
 a holds nothing
 b holds nothing
 ```
-
-Record this one with 518cc288 and upgrade: the regrade is lost. That release logged the sitting's new number under the student's birth.
-
-```
-# The earlier release logged the new number under the student's birth.
-
-peers home and host: CREATE TABLE student (no TEXT PRIMARY KEY, name TEXT, g1 INTEGER, g2 INTEGER);
-peer home: CREATE TABLE exam (s TEXT REFERENCES student ON UPDATE CASCADE ON DELETE CASCADE, att INTEGER, g INTEGER NOT NULL, PRIMARY KEY (s, att));
-  CREATE TABLE visit (s TEXT REFERENCES student ON UPDATE CASCADE ON DELETE CASCADE, campus TEXT, PRIMARY KEY (s, campus));
-mapping students: home.student(no: s, name: n), home.visit(s: s, campus: 'x') -> host.student(no: s, name: n).
-mapping back: host.student(no: s, name: n) -> home.student(no: s, name: n).
-mapping out1: home.exam(s: s, att: 1, g: g), home.visit(s: s, campus: 'x') -> host.student(no: s, g1: g).
-mapping back1: host.student(no: s, g1: g), g IS NOT NULL -> home.exam(s: s, att: 1, g: g).
-mapping out2: home.exam(s: s, att: 2, g: g), home.visit(s: s, campus: 'x') -> host.student(no: s, g2: g).
-mapping back2: host.student(no: s, g2: g), g IS NOT NULL -> home.exam(s: s, att: 2, g: g).
-
-home commits: insert student (no: 'R1', name: 'Ada'); insert visit ('R1', 'x'); insert exam ('R1', 2, 2)
-things settle
-home commits: update student ('R1') set (no: 'R2')
-things settle
-home commits: update exam ('R2', 2) set (g: 9)
-home shows exam: ('R2', 2, 9)
-home commits: update student ('R2') set (name: 'Ada L.')
-home shows exam: ('R2', 2, 9)
-```
-
-An upgrade also takes back b's correction of a resit that c has entered, on a line where a has cards, b a row for each sitting and c a table for each, and a sitting has two columns.
