@@ -102,33 +102,18 @@ final class LeftCorrections {
         }
     }
 
-    /** A parent as a child that has left had it. If the child has gone with an entry that has parted, or has been moved to another parent, it has no more to say of the row's values. */
+    /** A parent as a child that has left had it. If the child has gone with an entry that has parted, it has no more to say of the row's values. */
     static Image besideAGhost(Tables now, Image parent, Image child) {
-        Rel rel = parent.rel();
-        if (hasBeenMovedFrom(now, parent, child)) {
-            return parent.less((column, _) -> rel.isValue(column));
-        } else if (parent.witnesses().size() == 1) {
+        if (parent.witnesses().size() == 1) {
             return parent;
         }
+        Rel rel = parent.rel();
         Stamps meant = IntStream.range(0, child.rel().width)
                 .mapToObj(column -> child.winner(column).parent())
                 .reduce(Stamps.NONE, Stamps::with);
         return holder(now, parent, meant) != null && meant.any(birth -> livesOn(now, rel, birth))
                 ? parent.muting((column, _) -> rel.isValue(column))
                 : parent;
-    }
-
-    private static boolean hasBeenMovedFrom(Tables now, Image parent, Image child) {
-        int[] references = IntStream.range(0, child.rel().width)
-                .filter(column -> parent.isParentOf(child.winner(column)))
-                .toArray();
-        return references.length > 0
-                && !child.life().isLive()
-                && !child.life().isDeleted
-                && new Orphans(now).heir(child.rel(), child.parts().getFirst()) instanceof Image heir
-                && Arrays.stream(references)
-                        .mapToObj(heir::winner)
-                        .allMatch(reference -> reference.namesItsParent() && !parent.isParentOf(reference));
     }
 
     /** When the last of its entries got its name. */
