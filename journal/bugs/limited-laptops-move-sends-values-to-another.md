@@ -1,9 +1,15 @@
 # A limited laptop's move sends values to another
 
-**Found by** `SemesterTest`, seed 41083, once a move had become a correction. It is open.
+**Found by** `SemesterTest`, seed 41083, once a move had become a correction.
 
-**How it shows.** A limited laptop moves an exam to a key under which its campus has another. A second laptop is sent three values of the two exams, which its rights never select.
+**How it showed.** A limited laptop moved an exam to the key of one that its campus had hidden. A second laptop was sent three values of the two exams, which its rights never select.
 
-**Cause.** Not traced. The seed passes if no move is a correction. A guess is that the exam is selected under its new key for a round, before the two rows are one.
+**Cause.** As a correction the move makes the two exams one. A campus enters such an exam anew (`TakeOvers.noteHiddenHolders`), but a laptop may not know of the hidden row. This is read from the seed's story; the way of the values was not traced.
 
-**What failed.** Making a limited laptop's move a delete and an insert again (branch `wip/limited-move`). The seed then passes, but such a laptop differs from one without limits, which `LimitedLaptopTest` rightly finds, and seed 31 of `rights` fails anew.
+**Fix.** An exam's move on any laptop is a delete and an insert, as at 518cc288. That is a retreat: such an exam is not the same exam, and `OtherSchemasOfLaptopsTest.itCanCorrectAKeyAlthoughItLacksAColumn` is expected to fail again.
+
+**What failed.** With that rule on limited laptops only, they differ from those without limits, which `LimitedLaptopTest` finds.
+
+**What is left.** Seed 31 of `rights` passed before the fix and fails with it: a change of ranks refuses transactions that had been accepted. Its story commits no exam's move on a laptop. The cause is not traced.
+
+**Test.** `SemesterTest.rightsHold`.
