@@ -18,7 +18,7 @@ record Failure(Consortium consortium, List<Turn> turns, Finding finding, String 
     static Optional<Failure> of(Consortium consortium, List<Turn> turns, WorkLimit limit) {
         Play play;
         try {
-            play = new Play(consortium);
+            play = new Play(consortium, consortium.opening());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -38,9 +38,9 @@ final class Play {
     private final List<Turn> played = new ArrayList<>();
     private Past past;
 
-    Play(Consortium consortium) throws IOException {
+    /** @param opening the consortium's, unless the judge itself is tested */
+    Play(Consortium consortium, List<String> opening) throws IOException {
         this.consortium = consortium;
-        List<String> opening = consortium.opening();
         transcript = new Transcript(opening);
         cluster = new Cluster(Scenario.networkOf(opening), consortium.seed, Timing.USUAL, new Observer() {});
         past = Past.empty(consortium);
