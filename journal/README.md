@@ -167,6 +167,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [long-turns](long-turns.md) | where the time of a long turn goes |
 | [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
 | [store-options](store-options.md) | RocksDB's options |
+| [why-the-surrogate-week-collapses](why-the-surrogate-week-collapses.md) | what grows when links are late |
 
 ### For registrars
 
@@ -206,6 +207,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [damaged-files](damaged-files.md) | random damage to stores and backups |
 | [separate-machines](separate-machines.md) | separate machines |
 | [rivals](rivals.md) | comparing with SymmetricDS and PostgreSQL |
+| [a-judge-of-random-schemas](a-judge-of-random-schemas.md) | one register against schemas that the seed gives |
 
 ### The process and its API
 

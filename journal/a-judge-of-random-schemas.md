@@ -29,7 +29,13 @@ Of the first 74 failures that were shrunk, about 45 were read, and eight of thos
 
 `shapes --seeds 1000`, by what went wrong first:
 
-FIGURES
+| | wrong rows | a wrong value | only an own id or note | an exception | held | refused | no rest | only `stopped` | all |
+|---|---|---|---|---|---|---|---|---|---|
+| 518cc288 | 65 | 21 | 16 | 11 | 36 | 38 | 2 | 33 | 222 |
+| with the studies' patches, at ce5a0b67 | 62 | 11 | 17 | 11 | 28 | 31 | 3 | 23 | 186 |
+| 70129c31 | 15 | 11 | 2 | 0 | 14 | 29 | 2 | 12 | 85 |
+
+Those seeds also led the cures, so they flatter the last line. Three fail there that passed at first: 770, 771 and 859. Once shrunk, each fails at 518cc288 too.
 
 It found an exception in the engine on a new code for a term, in about one seed of a hundred. It also showed that the studies' patches, which each passed all scenarios, made nine seeds fail that had passed before.
 

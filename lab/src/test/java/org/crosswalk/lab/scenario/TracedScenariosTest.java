@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scenarios have every kind of mapping and fault, so they judge tracing too. */
 class TracedScenariosTest {
@@ -32,6 +33,16 @@ class TracedScenariosTest {
 
     private static final String LATE_DELETE = "4-a-late-delete-takes-back-what-a-laptop-was-sent";
 
+    private static final String RECODED_WITHIN = "a-course-is-recoded-within-a-peer-whose-terms-travel-with-sections";
+
+    @Test
+    @ExpectedToFail("the trail of a code that was given in a peer's own copy names no rows for the way to that copy")
+    void aCodeThatIsGivenWithinAPeerHasAWholeTrail() throws IOException {
+        assertThat(TracedScenario.faults(
+                        new Scenario(files(RECODED_WITHIN::equals).getFirst()), 0))
+                .isEmpty();
+    }
+
     @Test
     void aDeleteThatOnlyTakesARowBackHasArrived() throws IOException {
         Scenario scenario = new Scenario(files(LATE_DELETE::equals).getFirst());
@@ -43,8 +54,8 @@ class TracedScenariosTest {
     @TestFactory
     List<DynamicTest> arrivedAndWhyAgreeWithTheTables() throws IOException {
         List<DynamicTest> tests = new ArrayList<>();
-        for (Path file :
-                files(name -> !name.equals(LATE_DELETE) && (name.hashCode() % ONE_IN == 0 || ALWAYS.contains(name)))) {
+        for (Path file : files(name -> !Set.of(LATE_DELETE, RECODED_WITHIN).contains(name)
+                && (name.hashCode() % ONE_IN == 0 || ALWAYS.contains(name)))) {
             Scenario scenario = new Scenario(file);
             if (scenario.runsOn(Mode.VIRTUAL_TIME) && scenario.knownGap().isEmpty()) {
                 tests.add(DynamicTest.dynamicTest(

@@ -15,19 +15,23 @@ import picocli.CommandLine;
 class ShapesTest {
     @Test
     void plainEditsAreRightOnRandomSchemas() {
-        assertThat(shapes("--seeds 20 --without NUMBERS,HOSTS_NUMBERS,MOVES,HOSTS_MOVES")).isZero();
+        assertThat(shapes("--seeds 20 --without NUMBERS,HOSTS_NUMBERS,MOVES,HOSTS_MOVES"))
+                .isZero();
     }
 
     /** Each of these went wrong at 518cc288. */
     @Test
     void newNumbersAndMovesAreRightOnTheseSchemas() {
-        assertThat(shapes("--only CURED")).isZero();
+        assertThat(
+                        shapes(
+                                "--only 18,31,44,87,100,105,116,151,152,179,189,196,203,211,230,256,261,263,290,298,309,314,337,344"))
+                .isZero();
     }
 
     @Test
     @ExpectedToFail("new numbers and moves still go wrong on some schemas, above all with three levels of keys")
     void andOnThese() {
-        assertThat(shapes("--only OPEN")).isZero();
+        assertThat(shapes("--only 284,327,332,358,375,395")).isZero();
     }
 
     @ParameterizedTest
@@ -36,7 +40,8 @@ class ShapesTest {
         "'remark: remark)', 'remark: remark), remark < 0', WRONG_ROWS",
         "'remark INTEGER', 'remark INTEGER CHECK (remark < 0)', REFUSED"
     })
-    void theJudgeNoticesAnotherNetworkThanItsRegisters(String right, String wrong, Finding.Kind kind) throws IOException {
+    void theJudgeNoticesAnotherNetworkThanItsRegisters(String right, String wrong, Finding.Kind kind)
+            throws IOException {
         Consortium consortium = Consortium.drawn(1, Set.of());
         List<String> opening = consortium.opening().stream()
                 .map(line -> line.endsWith(right) || (line.contains("CREATE") && line.contains(right))
@@ -46,7 +51,8 @@ class ShapesTest {
         Play play = new Play(consortium, opening);
 
         assertThatThrownBy(() -> play.play(Clerk.history(consortium, 20)))
-                .isInstanceOfSatisfying(Finding.class, finding -> assertThat(finding.kind).isEqualTo(kind));
+                .isInstanceOfSatisfying(
+                        Finding.class, finding -> assertThat(finding.kind).isEqualTo(kind));
     }
 
     private static int shapes(String arguments) {
