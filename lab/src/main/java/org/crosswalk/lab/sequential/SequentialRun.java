@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.crosswalk.core.meaning.Claim;
+import org.crosswalk.core.meaning.CorrectedKey;
 import org.crosswalk.core.meaning.Given;
 import org.crosswalk.core.meaning.KeyedEdit;
 import org.crosswalk.core.meaning.Plan;
@@ -285,7 +286,8 @@ public final class SequentialRun {
             long source = given.source() == KeyedEdit.SOURCE
                     ? State.OWN
                     : number(new Source(voice.peer, given.peer(), item, given.source()));
-            tell(given.peer(), new Input(item, tau, source, kind, body, null, isFromAbroad));
+            Claim landed = CorrectedKey.asLanded(item.rel(), item.key(), body);
+            tell(given.peer(), new Input(item, tau, source, kind, landed, null, isFromAbroad));
         }
     }
 
