@@ -42,3 +42,7 @@ It found an exception in the engine on a new code for a term, in about one seed 
 ## What it lacks
 
 It has no ranks, distrust, laptops, crashes or rows that two peers have entered, and it judges only at rest. A tester's own fuzzer, with heads that repeat their parents' values and with later undos, found regressions that it did not.
+
+## At the full number of peers
+
+The ring that a new number had broken was found by `week --renumber --seed 28412`. At ad9292aa, on a quiet machine with 32 cores, `week --renumber --peers 300 --rows 1000000 --rate 2500 --seconds 60` had no wrong row among 1.58 million in any of three runs. With the seeds 28412, 71901 and 71902 its p99 was 3.2, 1.5 and 2.0 s.

@@ -13,3 +13,5 @@
 **What is left.** Seed 31 of `rights` passed before the fix and fails with it: a change of ranks refuses transactions that had been accepted. Its story commits no exam's move on a laptop. The cause is not traced.
 
 **Test.** `SemesterTest.rightsHold`.
+
+**What to try next.** The retreat is wider than the leak, and makes `LEDGER` fail wherever a laptop moves another peer's exam, as `an-exam-is-moved-on-after-a-laptops-move-was-replaced` shows. It is needed only where the campus has another limited laptop. That narrower rule is untried.
