@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.crosswalk.host.rocks.Backups;
 import org.jspecify.annotations.Nullable;
 
@@ -96,8 +97,15 @@ public final class Machine {
     }
 
     public static void setFrozen(ProcessHandle process, boolean frozen) throws IOException {
+        setFrozen(List.of(process), frozen);
+    }
+
+    public static void setFrozen(List<ProcessHandle> processes, boolean frozen) throws IOException {
         // Java sends no such signal, and not every system has a kill other than the shell's.
-        String command = "kill -" + (frozen ? "STOP " : "CONT ") + process.pid();
+        String command = "kill -" + (frozen ? "STOP " : "CONT ")
+                + processes.stream()
+                        .map(process -> String.valueOf(process.pid()))
+                        .collect(Collectors.joining(" "));
         if (new ProcessBuilder("sh", "-c", command).start().onExit().join().exitValue() != 0) {
             throw new IOException(command + " failed");
         }

@@ -29,6 +29,9 @@ final class RunOptions {
     @Option(names = "--kill-hub", description = "Kill a hub halfway through the load, and restart it afterwards.")
     boolean killHub;
 
+    @Option(names = "--freeze", paramLabel = "SECONDS", description = "Freeze a third of the campuses for this long.")
+    int freezeSeconds;
+
     @Option(
             names = "--mishaps",
             paramLabel = "SECONDS",
@@ -78,6 +81,9 @@ final class RunOptions {
         double percent = needsAnOfflineHost ? Outage.PERCENT_BESIDE_NEW_NUMBERS : offlinePercent;
         if (percent > 0 || killHub) {
             troubles.add(new Outage(stage, percent, killHub ? seconds / 2 : -1));
+        }
+        if (freezeSeconds > 0) {
+            troubles.add(new Freeze(stage, Duration.ofSeconds(freezeSeconds), seconds));
         }
         if (mishapSeconds > 0) {
             troubles.add(new Mishaps(stage, Duration.ofSeconds(mishapSeconds)));

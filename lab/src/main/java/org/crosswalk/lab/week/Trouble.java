@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
 /** Something that happens to the consortium while the live load runs. */
-sealed interface Trouble permits Outage, Mishaps, DiskLoss, LaptopReturn, Resolution {
+sealed interface Trouble permits Outage, Freeze, Mishaps, DiskLoss, LaptopReturn, Resolution {
     /** What a trouble can work with. It adds to {@code down} the campuses that it puts out of reach for the whole run. */
     record Stage(
             Site site,

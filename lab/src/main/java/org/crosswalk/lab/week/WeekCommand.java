@@ -179,6 +179,9 @@ public final class WeekCommand implements Callable<Integer> {
         require(
                 options.mishapSeconds == 0 || (options.audit && options.offlinePercent == 0 && !options.killHub),
                 "--mishaps needs --audit, and goes with neither --offline nor --kill-hub");
+        require(
+                options.freezeSeconds == 0 || (options.audit && options.mishapSeconds == 0 && !options.killHub),
+                "--freeze needs --audit, and goes with neither --mishaps nor --kill-hub");
         require(options.offlinePercent >= 0 && options.offlinePercent <= 50, "--offline must be from 0 to 50");
     }
 
