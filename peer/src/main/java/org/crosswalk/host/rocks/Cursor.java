@@ -9,7 +9,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 /**
- * An iterator that serves one scan after another, on the store as it was when the cursor was made. Its upper bound
+ * An iterator that serves one scan after another, on the store as it was at some version. Its upper bound
  * lives in a buffer that each scan overwrites. Without a bound, an empty scan would step over all the deleted keys
  * that follow its range.
  */
@@ -21,11 +21,14 @@ final class Cursor implements AutoCloseable {
     private final DirectSlice bound;
     private final ReadOptions options;
     private final RocksIterator iterator;
+    private long version;
 
-    Cursor(RocksDB db, int longestBound) {
+    /** A filtered one serves only the scans that {@link Cursors} picks for it. */
+    Cursor(RocksDB db, long version, boolean isFiltered, int longestBound) {
+        this.version = version;
         boundBytes = ByteBuffer.allocateDirect(Math.max(256, longestBound));
         bound = new DirectSlice(boundBytes, 0);
-        options = new ReadOptions().setIterateUpperBound(bound);
+        options = new ReadOptions().setIterateUpperBound(bound).setTotalOrderSeek(!isFiltered);
         iterator = db.newIterator(options);
     }
 
@@ -33,9 +36,12 @@ final class Cursor implements AutoCloseable {
         return to.length <= boundBytes.capacity();
     }
 
-    /** Moves on to the store as it is now. */
-    void refresh() throws RocksDBException {
-        iterator.refresh();
+    /** Moves on to the store as it is now, which is this version. */
+    void moveTo(long present) throws RocksDBException {
+        if (version != present) {
+            iterator.refresh();
+            version = present;
+        }
     }
 
     void scan(byte[] from, byte[] to, Store.Visitor visitor) throws RocksDBException {

@@ -7,9 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -30,24 +28,22 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     /** Format 4 used RocksDB's log, and this mark of a sequence number in it. */
     private static final String MARK_OF_FORMAT_4 = "synced-v1";
 
+    private static final int UPKEEP_AFTER_BYTES = 1 << 20;
+
     private final NativePath path;
     private final Tuning tuning;
     private final RocksDB db;
     private final BatchLog log;
-
-    /** Cursors that have served a scan since the last write. Scans nest, so there may be several. */
-    private final Deque<Cursor> current = new ArrayDeque<>();
-
-    /** Cursors from before the last write. They pin old files, so the next write closes those still here. */
-    private final Deque<Cursor> stale = new ArrayDeque<>();
-
+    private final Cursors cursors;
     private final AtomicLong writeCount = new AtomicLong();
+    private long bytesSinceUpkeep;
 
     private RocksStore(NativePath path, Tuning tuning, RocksDB db, BatchLog log) {
         this.path = path;
         this.tuning = tuning;
         this.db = db;
         this.log = log;
+        cursors = new Cursors(db);
     }
 
     public static RocksStore open(Path folder) throws IOException {
@@ -138,28 +134,11 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         if (Arrays.compareUnsigned(from, to) >= 0) {
             return;
         }
-        long writeCountBefore = writeCount();
         try {
-            Cursor cursor = takeCursor(to);
-            try {
-                cursor.scan(from, to, visitor);
-            } finally {
-                (writeCount() == writeCountBefore ? current : stale).push(cursor);
-            }
+            cursors.scan(writeCount(), from, to, visitor);
         } catch (RocksDBException e) {
             throw StoreException.of(e);
         }
-    }
-
-    private Cursor takeCursor(byte[] to) throws RocksDBException {
-        if (current.isEmpty() && !stale.isEmpty()) {
-            stale.getFirst().refresh();
-            current.push(stale.pop());
-        }
-        while (!current.isEmpty() && !current.getFirst().takes(to)) {
-            current.pop().close();
-        }
-        return current.isEmpty() ? new Cursor(db, to.length) : current.pop();
     }
 
     @Override
@@ -167,13 +146,19 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         if (writes.isEmpty()) {
             return;
         }
-        retireCursors();
+        writeCount.incrementAndGet();
         byte[] batch = PackedBatch.of(log.nextNumber(), writes);
         try {
             log.append(LoggedBatch.of(batch));
             apply(db, tuning, batch);
             if (log.isSegmentFull()) {
                 log.roll(lastFlushed(db, tuning));
+            }
+            bytesSinceUpkeep += batch.length;
+            if (bytesSinceUpkeep >= UPKEEP_AFTER_BYTES) {
+                bytesSinceUpkeep = 0;
+                cursors.closeIdle();
+                tuning.follow(db, db.getLongProperty("rocksdb.live-sst-files-size"));
             }
         } catch (RocksDBException | IOException e) {
             throw StoreException.of(e);
@@ -183,14 +168,6 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     /** Any thread may ask. */
     public long writeCount() {
         return writeCount.get();
-    }
-
-    private void retireCursors() {
-        writeCount.incrementAndGet();
-        stale.forEach(Cursor::close);
-        stale.clear();
-        stale.addAll(current);
-        current.clear();
     }
 
     /** It costs nothing if nothing was written since the last time. */
@@ -251,8 +228,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     /** No other call may be under way, or follow. */
     @Override
     public void close() throws IOException {
-        current.forEach(Cursor::close);
-        stale.forEach(Cursor::close);
+        cursors.closeIdle();
         db.close();
         tuning.close();
         path.close();

@@ -39,7 +39,7 @@ class RocksStoreTest {
         Random random = new Random(1);
         NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
         // Each opening turns the log into a table file, so later rounds read through several.
-        for (int opening = 0; opening < 6; opening++) {
+        for (int opening = 0; opening < 12; opening++) {
             try (RocksStore store = RocksStore.open(folder)) {
                 for (int round = 0; round < 150; round++) {
                     List<Write> writes = new ArrayList<>();
@@ -98,7 +98,7 @@ class RocksStoreTest {
 
     private static void compareScan(Store store, NavigableMap<byte[], byte[]> model, Random random, int nesting) {
         byte[] from = key(random);
-        byte[] to = random.nextInt(20) == 0 ? Arrays.copyOf(key(random), 700) : key(random);
+        byte[] to = end(from, random);
         int limit = 1 + random.nextInt(40);
         List<String> seen = new ArrayList<>();
         store.scan(from, to, (key, value) -> {
@@ -114,6 +114,17 @@ class RocksStoreTest {
                         .limit(limit)
                         .map(entry -> entry(entry.getKey(), entry.getValue()))
                         .toList());
+    }
+
+    /** Most ranges end at the edge of what the filters can serve, or just beside it. */
+    private static byte[] end(byte[] from, Random random) {
+        if (random.nextInt(4) == 0) {
+            return random.nextInt(5) == 0 ? Arrays.copyOf(key(random), 700) : key(random);
+        }
+        int last = Math.max(0, from.length - 1 - random.nextInt(4));
+        byte[] to = Arrays.copyOf(from, last + 1 + (random.nextInt(3) == 0 ? 1 : 0));
+        to[last] += (byte) (1 + random.nextInt(2));
+        return to;
     }
 
     @Test
@@ -229,11 +240,12 @@ class RocksStoreTest {
         Files.write(file, bytes);
     }
 
-    /** Few keys, so that they are written again, and on both sides of the sign bit. */
+    /** Few keys, so that they are written again, and on both sides of the sign bit. Half of them end near the last filtered byte. */
     private static byte[] key(Random random) {
-        byte[] key = new byte[1 + random.nextInt(4)];
-        for (int i = 0; i < key.length; i++) {
-            key[i] = (byte) (random.nextInt(6) * 51);
+        int common = random.nextBoolean() ? 0 : Tuning.FILTERED_BYTES - 2;
+        byte[] key = new byte[common + 1 + random.nextInt(4)];
+        for (int i = common; i < key.length; i++) {
+            key[i] = (byte) (random.nextInt(4) * 0x7f + random.nextInt(3));
         }
         return key;
     }
