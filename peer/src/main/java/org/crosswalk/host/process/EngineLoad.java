@@ -22,6 +22,11 @@ final class EngineLoad {
         lastAtNs = nowNs;
     }
 
+    /** How much of a core the thread has used lately. */
+    double cores() {
+        return lately;
+    }
+
     boolean isStrained() {
         return lately >= STRAINED;
     }

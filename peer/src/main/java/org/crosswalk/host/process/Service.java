@@ -85,7 +85,7 @@ public final class Service implements AutoCloseable {
             follow();
             endUpgrade();
             load.look(System.nanoTime(), peer.engineTimeNs());
-            heap.shrinkIfSlack(load.isStrained());
+            heap.adjust(load);
             if (standing != null) {
                 standing.adjust();
             }
