@@ -341,6 +341,11 @@ public final class Visibility implements Rows.Hiding, World {
     }
 
     @Override
+    public boolean mayBeBound(Value value) {
+        return rows.mayBeBound(value);
+    }
+
+    @Override
     public World before(Tau txn) {
         throw new UnsupportedOperationException("readers see only the present");
     }

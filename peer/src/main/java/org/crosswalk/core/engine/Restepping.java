@@ -6,6 +6,7 @@ import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.delivery.Debt;
 import org.crosswalk.core.delivery.Message;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.replay.Audience;
 import org.crosswalk.core.replay.Firing;
 import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.storage.Format;
@@ -100,6 +101,9 @@ final class Restepping {
     private void moveTo(int nextTable, @Nullable Key last) {
         table = nextTable < core.plan.rels.size() ? nextTable : DONE;
         lastDone = last;
+        if (table == DONE) {
+            Audience.setListedBySpelling(core.batch, false);
+        }
         core.batch.put(Space.RESTEPPED_UP_TO.key(), new Encoder().number(table).bytes(Key.bytesOf(last)));
     }
 }

@@ -65,7 +65,9 @@ public final class Binding {
     }
 
     private @Nullable Life item(Value placeholder) {
-        return world.state(plan.bindings, keyOf(placeholder)).live(plan.bindings);
+        return world.mayBeBound(placeholder)
+                ? world.state(plan.bindings, keyOf(placeholder)).live(plan.bindings)
+                : null;
     }
 
     /** The chain of the first local claim of this column, or null. */
@@ -83,6 +85,8 @@ public final class Binding {
     public Value local(Value value) {
         if (!Unknown.CODE.is(value)) {
             return value;
+        } else if (!world.mayBeBound(value)) {
+            return Unknown.usual(value);
         }
         world.beginQuestion(value);
         return world.endQuestion(localAt(value, Life.NOW));
@@ -114,6 +118,8 @@ public final class Binding {
     public Value resolve(Value value) {
         if (!Unknown.canBeBound(value)) {
             return value;
+        } else if (!world.mayBeBound(value)) {
+            return Unknown.usual(value);
         }
         Value known = resolved.get(value);
         if (known == null) {
@@ -261,6 +267,8 @@ public final class Binding {
     List<Value> spellings(Value value) {
         if (value instanceof Value.Null || (!value.isReal() && !Unknown.canBeBound(value))) {
             return List.of(value);
+        } else if (!world.mayBeBound(value)) {
+            return spellingsOfUnbound(value);
         }
         Value meant = resolve(value);
         List<Value> known = spelled.get(meant);
@@ -270,6 +278,15 @@ public final class Binding {
             spelled = with(spelled, meant, known);
         }
         return known.contains(value) ? known : State.plus(known, value);
+    }
+
+    private static List<Value> spellingsOfUnbound(Value value) {
+        Value id = Unknown.usual(value);
+        if (!Unknown.isFirstOfItsCode(id)) {
+            return id.equals(value) ? List.of(value) : List.of(id, value);
+        }
+        Value code = Unknown.CODE.is(value) ? value : Unknown.CODE.like(id, 0);
+        return BY_HASH.compare(id, code) <= 0 ? List.of(id, code) : List.of(code, id);
     }
 
     private List<Value> searchSpellings(Value meant) {
@@ -285,6 +302,9 @@ public final class Binding {
 
     /** The value, and all that are offered it. */
     public List<Value> everBoundTo(Value value) {
+        if (!world.mayBeBound(value)) {
+            return Unknown.isFirstOfItsCode(value) ? List.of(value, Unknown.CODE.like(value, 0)) : List.of(value);
+        }
         List<Value> known = offered.get(value);
         if (known == null) {
             known = everBoundTo(value, bound -> world.find(plan.byBoundValue, bound));

@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import org.crosswalk.core.ciphers.Tags;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /** The kinds of placeholder, kept in the lowest bits of the hash. NAMED, SHARED and BLANK have the bits that earlier releases gave them. */
 public enum Unknown {
@@ -64,6 +65,11 @@ public enum Unknown {
     /** What a code stands for while the directory says nothing else. */
     public static Value usual(Value value) {
         return CODE.is(value) ? NAMED.like(value, 0) : value;
+    }
+
+    /** A code's usual id, or the code of which this is the usual id. Null for any other value. */
+    public static @Nullable Value otherSpelling(Value value) {
+        return CODE.is(value) ? usual(value) : isFirstOfItsCode(value) ? CODE.like(value, 0) : null;
     }
 
     public boolean is(Value value) {

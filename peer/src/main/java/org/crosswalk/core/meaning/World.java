@@ -19,6 +19,14 @@ public interface World {
         return state(rel, key);
     }
 
+    /**
+     * False only if no binding has this value, as its key or as an offer. It may be true for any, so it only spares work. It counts as a
+     * read of all such bindings.
+     */
+    default boolean mayBeBound(Value value) {
+        return true;
+    }
+
     /** The reader has met a table of an edition that this peer lacks, and is to be stepped again when that comes. */
     default void noteGuess() {}
 

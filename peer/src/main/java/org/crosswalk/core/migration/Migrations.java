@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.Arrays;
 import java.util.List;
 import org.crosswalk.core.replay.Archive;
+import org.crosswalk.core.replay.Audience;
+import org.crosswalk.core.replay.SpelledEntries;
 import org.crosswalk.core.storage.Format;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
@@ -17,7 +19,9 @@ public final class Migrations {
     /** Oldest first. Add one at the end, and raise {@link Format#MIGRATIONS}. */
     private static final List<Migration> ALL = List.of(
             new Migration(Space.ALIAS, Migrations::moveShownWave),
-            new Migration(Space.ARCHIVE, Archive::setTextsApart));
+            new Migration(Space.ARCHIVE, Archive::setTextsApart),
+            new Migration(Space.INDEX, SpelledEntries::moveToUsualId),
+            new Migration(Space.META, (batch, _, _) -> Audience.setListedBySpelling(batch, true)));
 
     private Migrations() {}
 

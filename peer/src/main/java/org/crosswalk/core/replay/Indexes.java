@@ -2,12 +2,12 @@ package org.crosswalk.core.replay;
 
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds rows by a prefix of their key or by an index. An index may list every row that has ever had a value, so callers test what they find. */
 final class Indexes {
+    /** A row, and how it spells the values of its entry: see {@link SpelledEntries}. */
+    private record Listed(Key id, int spelling) {}
+
     /** The most rows of an entry that is remembered. */
     private static final int SMALL = 16;
 
@@ -23,7 +26,10 @@ final class Indexes {
     private final RowCache cache;
     private final Batch batch;
     private final int mostFound;
-    private final LinkedHashMap<Key, List<Key>> found = new LinkedHashMap<>(1024, 0.75f, true);
+    /** By the {@link #entryOf} some values. */
+    private final LinkedHashMap<Key, List<Listed>> found = new LinkedHashMap<>(1024, 0.75f, true);
+
+    private final Encoder scratch = new Encoder();
 
     Indexes(Rows rows, RowCache cache, Batch batch, int mostFound) {
         this.rows = rows;
@@ -32,48 +38,120 @@ final class Indexes {
         this.mostFound = mostFound;
     }
 
+    /** What the records of all rows with these values begin with. In an index, that is the same for all their spellings. */
+    private Key entryOf(Access access, List<Value> values) {
+        if (access.number() < 0) {
+            return rows.entryOf(access, values);
+        }
+        scratch.clear().octet(Space.INDEX.code).number(access.rel().index).number(access.number());
+        return new Key(SpelledEntries.writeUsual(scratch, values).toBytes());
+    }
+
     /** Short entries that were read whole are remembered. */
-    List<Row> find(Access access, Key entry, @Nullable Key after, int limit) {
+    List<Row> find(Access access, List<Value> values, @Nullable Key after, int limit) {
         batch.pace();
-        boolean isWhole = after == null && limit > SMALL && (access.number() >= 0 || access.columns().length > 0);
-        if (isWhole && found.get(entry) instanceof List<Key> known) {
-            List<Row> listed = new ArrayList<>(known.size());
-            for (Key id : known) {
-                // One scan of a prefix is cheaper than a read for each of its listed.
-                if ((access.number() >= 0 ? rows.get(id) : cache.get(id)) instanceof Row row) {
+        boolean isWhole = after == null && limit > SMALL;
+        if (access.number() < 0) {
+            return findByPrefix(entryOf(access, values), isWhole && access.columns().length > 0, after, limit);
+        }
+        List<Key> ids = inIndex(access, values, isWhole, after, limit);
+        List<Row> listed = new ArrayList<>(ids.size());
+        for (int i = 0; i < ids.size(); i++) {
+            listed.add(rows.get(ids.get(i)));
+        }
+        return listed;
+    }
+
+    private List<Row> findByPrefix(Key prefix, boolean isWhole, @Nullable Key after, int limit) {
+        List<Row> listed = new ArrayList<>(4);
+        if (isWhole && found.get(prefix) instanceof List<Listed> known) {
+            for (Listed one : known) {
+                if (cache.get(one.id) instanceof Row row) {
                     listed.add(row);
                 }
             }
+            // One scan of a prefix is cheaper than a read for each of its rows.
             if (listed.size() == known.size()) {
                 return listed;
             }
+            listed.clear();
         }
-        List<Row> listed = scan(access.number() >= 0, entry, after, limit);
+        byte[] first = after == null ? prefix.bytes() : Bytes.concat(after.bytes(), new byte[1]);
+        batch.scan(prefix.bytes(), first, (key, record) -> {
+            listed.add(rows.get(new Key(key), record));
+            return listed.size() < limit;
+        });
         if (isWhole && listed.size() <= SMALL) {
-            List<Key> ids = new ArrayList<>(listed.size());
-            listed.forEach(row -> ids.add(row.id));
-            found.put(entry, ids);
+            List<Listed> ids = new ArrayList<>(listed.size());
+            listed.forEach(row -> ids.add(new Listed(row.id, SpelledEntries.USUAL)));
+            found.put(prefix, ids);
         }
         return listed;
+    }
+
+    private List<Key> inIndex(Access index, List<Value> values, boolean isWhole, @Nullable Key after, int limit) {
+        Key entry = entryOf(index, values);
+        int spelling = SpelledEntries.of(values);
+        if (isWhole && ifFew(entry) instanceof List<Listed> few) {
+            return idsOf(few, spelling);
+        }
+        int end = entry.bytes().length;
+        Encoder prefix = new Encoder().raw(entry.bytes()).octet(spelling);
+        Encoder first = after == null
+                ? prefix
+                : SpelledEntries.write(new Encoder().raw(entry.bytes()), spelling, after.bytes())
+                        .octet(0);
+        List<Key> ids = new ArrayList<>();
+        batch.scan(prefix, first, (key, _) -> ids.add(SpelledEntries.rowIn(key, end)) && ids.size() < limit);
+        return ids;
+    }
+
+    /** The rows of all spellings of an index's entry, or null if they are too many to remember. */
+    private @Nullable List<Listed> ifFew(Key entry) {
+        if (found.get(entry) instanceof List<Listed> known) {
+            return known;
+        }
+        int end = entry.bytes().length;
+        List<Listed> all = new ArrayList<>(1);
+        batch.scan(
+                entry.bytes(),
+                entry.bytes(),
+                (key, _) ->
+                        all.add(new Listed(SpelledEntries.rowIn(key, end), key[end] & 0xff)) && all.size() <= SMALL);
+        if (all.size() > SMALL) {
+            return null;
+        }
+        found.put(entry, all);
+        return all;
+    }
+
+    private static List<Key> idsOf(List<Listed> listed, int spelling) {
+        List<Key> ids = new ArrayList<>(0);
+        for (int i = 0; i < listed.size(); i++) {
+            if (listed.get(i).spelling == spelling) {
+                ids.add(listed.get(i).id);
+            }
+        }
+        return ids;
     }
 
     /** The rows under a prefix of the key that a table's remote speakers can join. The others are not decoded. */
     List<Row> findFor(Rel reader, Access prefix, Key entry) {
         List<Row> listed = new ArrayList<>(2);
         batch.pace();
-        if (found.get(entry) instanceof List<Key> known) {
-            for (Key id : known) {
-                if (isFor(reader, prefix, entry, id.bytes())) {
-                    listed.add(rows.get(id));
+        if (found.get(entry) instanceof List<Listed> known) {
+            for (Listed one : known) {
+                if (isFor(reader, prefix, entry, one.id.bytes())) {
+                    listed.add(rows.get(one.id));
                 }
             }
             return listed;
         }
-        List<Key> ids = new ArrayList<>(4);
+        List<Listed> ids = new ArrayList<>(4);
         batch.scan(entry.bytes(), entry.bytes(), (key, record) -> {
-            ids.add(new Key(key));
+            ids.add(new Listed(new Key(key), SpelledEntries.USUAL));
             if (isFor(reader, prefix, entry, key)) {
-                listed.add(rows.get(ids.getLast(), record));
+                listed.add(rows.get(ids.getLast().id, record));
             }
             return true;
         });
@@ -87,51 +165,37 @@ final class Indexes {
         return prefix.picksFor(reader, new Decoder(id, entry.bytes().length).value());
     }
 
-    List<Key> ids(Access access, Key entry) {
+    List<Key> ids(Access access, List<Value> values) {
         batch.pace();
-        if (found.get(entry) instanceof List<Key> known) {
-            return known;
+        if (access.number() >= 0) {
+            return inIndex(access, values, true, null, Integer.MAX_VALUE);
         }
-        List<Key> ids = new ArrayList<>(4);
-        int start = access.number() >= 0 ? entry.bytes().length : 0;
-        batch.forEach(
-                new Encoder().raw(entry.bytes()),
-                (key, _) -> ids.add(new Key(Arrays.copyOfRange(key, start, key.length))));
-        if (ids.size() <= SMALL) {
-            found.put(entry, ids);
+        Key prefix = entryOf(access, values);
+        if (found.get(prefix) instanceof List<Listed> known) {
+            return idsOf(known, SpelledEntries.USUAL);
         }
-        return ids;
-    }
-
-    /** An index has the rows' keys after the entry. Otherwise the entry is a prefix of those keys. */
-    private List<Row> scan(boolean isIndex, Key entry, @Nullable Key after, int limit) {
-        List<Row> listed = new ArrayList<>(4);
-        Encoder prefix = new Encoder().raw(entry.bytes());
-        Encoder first = after == null
-                ? prefix
-                : new Encoder()
-                        .raw(isIndex ? entry.bytes() : Batch.NOTHING)
-                        .raw(after.bytes())
-                        .octet(0);
-        batch.scan(prefix, first, (key, value) -> {
-            listed.add(
-                    isIndex
-                            ? rows.get(new Key(Arrays.copyOfRange(key, prefix.size(), key.length)))
-                            : rows.get(new Key(key), value));
-            return listed.size() < limit;
-        });
-        return listed;
+        List<Listed> all = new ArrayList<>(4);
+        batch.scan(prefix.bytes(), prefix.bytes(), (key, _) -> all.add(new Listed(new Key(key), SpelledEntries.USUAL)));
+        if (all.size() <= SMALL) {
+            found.put(prefix, all);
+        }
+        return idsOf(all, SpelledEntries.USUAL);
     }
 
     void add(Row row, Access access, List<Value> values) {
-        Key entry = rows.entryOf(access, values);
+        Key entry = entryOf(access, values);
         found.remove(entry);
         if (access.number() < 0) {
             batch.put(row.id.bytes(), Rows.BLANK);
         } else {
-            rows.occurrences.noteListed(access);
-            batch.put(Bytes.concat(entry.bytes(), row.id.bytes()), Batch.NOTHING);
+            rows.noteListed(access, values);
+            batch.put(recordOf(row, entry, values), Batch.NOTHING);
         }
+    }
+
+    /** For a key that is copied at once. */
+    private Encoder recordOf(Row row, Key entry, List<Value> values) {
+        return SpelledEntries.write(scratch.clear().raw(entry.bytes()), SpelledEntries.of(values), row.id.bytes());
     }
 
     /** Lists the row under the values outside its key that it takes in these states. Those follow the first that it had, in place of the rest. */
@@ -159,9 +223,9 @@ final class Indexes {
 
     private void relist(Row row, Access access, State was) {
         for (List<Value> values : access.entries(row.key, was)) {
-            Key entry = rows.entryOf(access, values);
+            Key entry = entryOf(access, values);
             found.remove(entry);
-            batch.delete(Bytes.concat(entry.bytes(), row.id.bytes()));
+            batch.delete(recordOf(row, entry, values));
         }
         for (List<Value> values : access.entries(row.key, row.state())) {
             add(row, access, values);

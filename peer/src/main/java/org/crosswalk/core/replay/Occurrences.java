@@ -19,6 +19,7 @@ final class Occurrences {
     private static final int LISTED = 1;
     private static final int LOOKED_UP = 2;
     private static final int MOVED = 3;
+    private static final int STANDS_FOR_BINDINGS = 4;
 
     private final Batch batch;
     /** By kind of item, and by one of the numbers above. Each is read when it is first asked for, so that a branch depends on no others. */
@@ -26,11 +27,11 @@ final class Occurrences {
 
     Occurrences(Plan plan, Batch batch) {
         this.batch = batch;
-        bits = new Long[plan.rels.size()][MOVED + 1];
+        bits = new Long[plan.rels.size()][STANDS_FOR_BINDINGS + 1];
     }
 
     void forget() {
-        Arrays.setAll(bits, _ -> new Long[MOVED + 1]);
+        Arrays.setAll(bits, _ -> new Long[STANDS_FOR_BINDINGS + 1]);
     }
 
     /** Whether a key with placeholders of the same kinds in the same places has been stored. */
@@ -67,6 +68,15 @@ final class Occurrences {
 
     void noteMove(Rel rel) {
         note(rel, MOVED, 0);
+    }
+
+    /** Whether one of a table's items, or its slot, has stood for the bindings of its key among a speaker's reads. */
+    boolean standsForBindings(Rel rel) {
+        return has(rel, STANDS_FOR_BINDINGS, 0);
+    }
+
+    void noteStandingForBindings(Rel rel) {
+        note(rel, STANDS_FOR_BINDINGS, 0);
     }
 
     private static int bitOf(Access access) {

@@ -84,7 +84,9 @@ final class Readers {
             }
             return key[HEAD_BYTES - 1] != REMOTE;
         });
-        questions.forEach(question -> wake(question, local, remote));
+        for (long question : questions) {
+            remote.accept(question);
+        }
     }
 
     /**

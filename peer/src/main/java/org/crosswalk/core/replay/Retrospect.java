@@ -55,11 +55,11 @@ public final class Retrospect {
 
     /** At least the items whose speakers have read a row in one of these states. They are fetched a page at a time, and may repeat. */
     public Iterator<Key> readersOf(Row row, List<State> states) {
-        List<Key> local = new ArrayList<>();
+        List<Key> named = new ArrayList<>();
         Set<Long> slots = new LinkedHashSet<>();
-        replay.slots(row, states).forEach(slot -> replay.readers.wake(slot, local::add, slots::add));
+        replay.audience.of(row, states, named::add, named::add, slots::add);
         return Iterators.concat(
-                local.iterator(), Iterators.concat(Iterators.transform(slots.iterator(), this::remoteReaders)));
+                named.iterator(), Iterators.concat(Iterators.transform(slots.iterator(), this::remoteReaders)));
     }
 
     private Iterator<Key> remoteReaders(long slot) {

@@ -35,9 +35,13 @@ public final class RowsLetThrough {
         this.withReaders = withReaders;
         Set<Key> local = new LinkedHashSet<>(List.of(item.id));
         Set<Key> remote = new LinkedHashSet<>(local);
-        for (long slot : withReaders ? replay.slots(item, List.of(item.stateAt(time.previous()))) : Set.<Long>of()) {
-            replay.readers.wake(
-                    slot, local::add, listed -> remote.addAll(replay.readers.page(listed, -1L, null, MOST_READERS)));
+        if (withReaders) {
+            replay.audience.of(
+                    item,
+                    List.of(item.stateAt(time.previous())),
+                    local::add,
+                    remote::add,
+                    listed -> remote.addAll(replay.readers.page(listed, -1L, null, MOST_READERS)));
         }
         hasUnaskedReaders = clock > time.clock() && Math.max(local.size(), remote.size()) >= MOST_READERS;
         if (hasUnaskedReaders) {

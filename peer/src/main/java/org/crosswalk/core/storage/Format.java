@@ -6,7 +6,7 @@ public final class Format {
     public static final int CURRENT = 19;
 
     /** How many changes of records there have been since {@link #EARLIEST_IN_PLACE}. A new store needs none of them. */
-    public static final int MIGRATIONS = 2;
+    public static final int MIGRATIONS = 4;
 
     /** The same edits may give other rows since this format, so those of an earlier store are derived again, in place. */
     public static final int LAST_CHANGE_OF_MEANING = 19;
