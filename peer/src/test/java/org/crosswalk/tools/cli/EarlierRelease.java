@@ -22,7 +22,8 @@ enum EarlierRelease {
     FORMAT_14("ddbad5c7"),
     FORMAT_15("7673e4d9"),
     FORMAT_16("3925fc24"),
-    FORMAT_17("518cc288");
+    FORMAT_17("518cc288"),
+    FORMAT_18("fe4aa5a3");
 
     private final String commit;
 

@@ -45,7 +45,8 @@ import org.junit.jupiter.params.provider.EnumSource;
             "FORMAT_14",
             "FORMAT_15",
             "FORMAT_16",
-            "FORMAT_17"
+            "FORMAT_17",
+            "FORMAT_18"
         })
 class UpgradeTest {
     private static final List<String> PEERS = List.of("west", "laptop", "south", "north");
@@ -189,7 +190,8 @@ class UpgradeTest {
                                     FORMAT_14,
                                     FORMAT_15,
                                     FORMAT_16,
-                                    FORMAT_17 -> List.of();
+                                    FORMAT_17,
+                                    FORMAT_18 -> List.of();
                         });
     }
 
