@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.value.Value;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,6 +27,7 @@ class CourseOnARingTest {
         CREATE TABLE exam (student INTEGER, course INTEGER REFERENCES course, grade INTEGER, PRIMARY KEY (student, course));
         """;
     private static final Value ART = new Value.Text("ART1");
+    private static final Value ID = new Value.Int(7);
     private static final int NEW_EXAMS = 5;
 
     /** So that an exam comes the other way first. */
@@ -38,19 +40,54 @@ class CourseOnARingTest {
         assertThat(readsForNewExams(ring, 300)).isLessThan(2 * readsForNewExams(ring, 20));
     }
 
+    /** They say it by their own route alone. Mixed with another, it would change on each lap of a ring. */
+    @Test
+    void anExamThatTakesAShortCutChangesNothingThatOthersSayOfItsCourse() {
+        assertThat(writesForAShortCut(300)).isLessThan(2 * writesForAShortCut(20));
+    }
+
+    private static long writesForAShortCut(int exams) {
+        String line = "iiiii";
+        StringBuilder mappings = new StringBuilder();
+        for (int[] hop : new int[][] {{0, 1}, {1, 2}, {2, 3}, {3, 4}, {0, 3}}) {
+            mappings.append("mapping grades%d%d: %s, %s -> %s.%n"
+                    .formatted(
+                            hop[0],
+                            hop[1],
+                            withCourse(line, hop[0], ", title: t"),
+                            hop[1] == hop[0] + 1 ? "s > 0" : "s = 0",
+                            withCourse(line, hop[1], ", title: t")));
+        }
+        mappings.append("mapping corrections: %s, s > 0 -> %s.%n".formatted(grade(line, 3), grade(line, 2)));
+        SmallNetwork network = new SmallNetwork(
+                Map.of("p0", BY_ID, "p1", BY_ID, "p2", BY_ID, "p3", BY_ID, "p4", BY_ID), mappings.toString());
+        commit(network, List.of(network.insert("p0", "course", ID, ART, new Value.Text("Art"))));
+        commit(
+                network,
+                IntStream.rangeClosed(1, exams)
+                        .mapToObj(student -> exam(network, student, ID))
+                        .toList());
+        network.bench.report(1);
+
+        commit(network, List.of(exam(network, 0, ID)));
+        assertThat(network.rows("p3", "exam")).hasSize(exams + 1);
+        assertThat(network.rows("p4", "exam")).hasSize(exams);
+        return network.bench.costs().of(Costs.Count.PUTS);
+    }
+
     private static long readsForNewExams(String ring, int exams) {
         SmallNetwork network = network(ring);
         commit(network, List.of(network.insert("p0", "course", ART, new Value.Text("Art"))));
         commit(
                 network,
                 IntStream.range(0, exams)
-                        .mapToObj(student -> exam(network, student))
+                        .mapToObj(student -> exam(network, student, ART))
                         .toList());
         network.bench.lag((from, to) -> from.compareTo(to) < 0 ? FORWARD_LAG_MS : 0);
-        commit(network, List.of(exam(network, exams)));
+        commit(network, List.of(exam(network, exams, ART)));
         network.bench.report(1);
 
-        IntStream.rangeClosed(1, NEW_EXAMS).forEach(more -> commit(network, List.of(exam(network, exams + more))));
+        IntStream.rangeClosed(1, NEW_EXAMS).forEach(more -> commit(network, List.of(exam(network, exams + more, ART))));
         Costs costs = network.bench.costs();
         long reads = costs.of(Costs.Count.GETS) + costs.of(Costs.Count.SCANS) + costs.of(Costs.Count.SCANNED_KEYS);
         for (int at = 0; at < ring.length(); at++) {
@@ -86,8 +123,8 @@ class CourseOnARingTest {
                 : "p%d.exam(student: s, course: c, grade: g)".formatted(at);
     }
 
-    private static Edit exam(SmallNetwork network, int student) {
-        return network.insert("p0", "exam", new Value.Int(student), ART, new Value.Int(6));
+    private static Edit exam(SmallNetwork network, int student, Value course) {
+        return network.insert("p0", "exam", new Value.Int(student), course, new Value.Int(6));
     }
 
     private static void commit(SmallNetwork network, List<Edit> edits) {
