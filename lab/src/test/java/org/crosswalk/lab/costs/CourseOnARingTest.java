@@ -28,6 +28,7 @@ class CourseOnARingTest {
         """;
     private static final Value ART = new Value.Text("ART1");
     private static final Value ID = new Value.Int(7);
+    private static final String IDS = "iiiii";
     private static final int NEW_EXAMS = 5;
 
     /** So that an exam comes the other way first. */
@@ -43,36 +44,59 @@ class CourseOnARingTest {
     /** They say it by their own route alone. Mixed with another, it would change on each lap of a ring. */
     @Test
     void anExamThatTakesAShortCutChangesNothingThatOthersSayOfItsCourse() {
-        assertThat(writesForAShortCut(300)).isLessThan(2 * writesForAShortCut(20));
+        List<String> line = List.of(
+                grades(0, 1, "s > 0"),
+                grades(1, 2, "s > 0"),
+                grades(2, 3, "s > 0"),
+                grades(3, 4, "s > 0"),
+                grades(0, 3, "s = 0"),
+                corrections(3, 2, "s > 0"));
+
+        assertThat(costOfStudentZero(line, 300, Costs.Count.PUTS))
+                .isLessThan(2 * costOfStudentZero(line, 20, Costs.Count.PUTS));
     }
 
-    private static long writesForAShortCut(int exams) {
-        String line = "iiiii";
-        StringBuilder mappings = new StringBuilder();
-        for (int[] hop : new int[][] {{0, 1}, {1, 2}, {2, 3}, {3, 4}, {0, 3}}) {
-            mappings.append("mapping grades%d%d: %s, %s -> %s.%n"
-                    .formatted(
-                            hop[0],
-                            hop[1],
-                            withCourse(line, hop[0], ", title: t"),
-                            hop[1] == hop[0] + 1 ? "s > 0" : "s = 0",
-                            withCourse(line, hop[1], ", title: t")));
-        }
-        mappings.append("mapping corrections: %s, s > 0 -> %s.%n".formatted(grade(line, 3), grade(line, 2)));
+    /** The last campus of the ring has it first without its title, and returns a placeholder for that. */
+    @Test
+    void aBlankThatComesHomeWakesNoExam() {
+        List<String> ring = List.of(
+                grades(0, 1, "s >= 0"),
+                grades(1, 2, "s = 0"),
+                grades(2, 3, "s = 0"),
+                grades(3, 0, "s = 0"),
+                corrections(0, 3, "s = 0"));
+
+        assertThat(costOfStudentZero(ring, 300, Costs.Count.SCANS))
+                .isLessThan(2 * costOfStudentZero(ring, 20, Costs.Count.SCANS));
+    }
+
+    private static String grades(int from, int to, String filter) {
+        return "mapping grades%d%d: %s, %s -> %s."
+                .formatted(from, to, withCourse(IDS, from, ", title: t"), filter, withCourse(IDS, to, ", title: t"));
+    }
+
+    private static String corrections(int from, int to, String filter) {
+        return "mapping corrections%d%d: %s, %s -> %s.".formatted(from, to, grade(IDS, from), filter, grade(IDS, to));
+    }
+
+    /** Of that student's exam, after so many others in its course. */
+    private static long costOfStudentZero(List<String> mappings, int exams, Costs.Count count) {
         SmallNetwork network = new SmallNetwork(
-                Map.of("p0", BY_ID, "p1", BY_ID, "p2", BY_ID, "p3", BY_ID, "p4", BY_ID), mappings.toString());
+                Map.of("p0", BY_ID, "p1", BY_ID, "p2", BY_ID, "p3", BY_ID, "p4", BY_ID), String.join("\n", mappings));
         commit(network, List.of(network.insert("p0", "course", ID, ART, new Value.Text("Art"))));
         commit(
                 network,
                 IntStream.rangeClosed(1, exams)
                         .mapToObj(student -> exam(network, student, ID))
                         .toList());
+        int before = network.rows("p3", "exam").size();
         network.bench.report(1);
 
         commit(network, List.of(exam(network, 0, ID)));
-        assertThat(network.rows("p3", "exam")).hasSize(exams + 1);
-        assertThat(network.rows("p4", "exam")).hasSize(exams);
-        return network.bench.costs().of(Costs.Count.PUTS);
+        long cost = network.bench.costs().of(count);
+        assertThat(network.rows("p3", "exam")).hasSize(before + 1);
+        assertThat(network.rows("p3", "course")).hasSize(1);
+        return cost;
     }
 
     private static long readsForNewExams(String ring, int exams) {
