@@ -8,3 +8,5 @@ One machine with 32 cores is full at the plain peak, so every harder week collap
 2. After the changes, which of the musts hold with 50 million rows, and where are the new limits?
 
 The smallest cluster for the first has five machines with 8 cores and 60 peers each, and a sixth for the driver.
+
+A further question came after the first cures: where do the surrogate week, a frozen third and 5% offline spend their time now? A third needs six machines.
