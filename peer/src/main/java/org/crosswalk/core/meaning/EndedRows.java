@@ -53,7 +53,11 @@ final class EndedRows {
         if (!rel.standsForARow.get(column) || !cell.isCorrection()) {
             return false;
         } else if (!life.isLive()
-                && isGiven(life.statements.stream(), column, Life.NOW)
+                && isGiven(
+                        lessEchoes(rel, life, column)
+                                .filter(support -> !isOnlyCorrectedIn(rel, support.claim(), column)),
+                        column,
+                        Life.NOW)
                 && !isGiven(witnesses.stream().map(Image.Witness::statement), column, Life.NOW)) {
             // The others have gone on to a new key without it.
             return true;
@@ -100,14 +104,21 @@ final class EndedRows {
         return new Image(row.rel(), row.parts(), row.witnesses(), cells, values);
     }
 
-    /** A first value that was typed here and has come round is no row of another peer's. */
     private static Stream<Statement> lessEchoes(Rel rel, Life life, int column) {
-        return life.statements.stream()
-                .filter(support -> !(support.claim().cell(column) instanceof Cell said
-                        && said.isCorrection()
-                        && said.author().origin() == rel.peer
-                        && life.marks.stream()
-                                .anyMatch(mark -> mark.column() == column && !replacesARowsValue(mark.cell()))));
+        return life.statements.stream().filter(support -> !isAnEcho(rel, life, support, column));
+    }
+
+    /** A first value that was typed here and has come round is no row of another peer's. */
+    static boolean isAnEcho(Rel rel, Life life, Statement support, int column) {
+        return support.claim().cell(column) instanceof Cell said
+                && said.isCorrection()
+                && said.author().origin() == rel.peer
+                && life.marks.stream().anyMatch(mark -> mark.column() == column && !replacesARowsValue(mark.cell()));
+    }
+
+    /** A correction that has come with the whole card tells of no row. Under a new key it may be an echo, which is left out. */
+    private static boolean isOnlyCorrectedIn(Rel rel, Claim support, int column) {
+        return support.cell(column) instanceof Cell said && said.isCorrection() && !RowParts.isOnlyAPart(rel, support);
     }
 
     /** Whether a support that was entered up to some time gives the column a value. */

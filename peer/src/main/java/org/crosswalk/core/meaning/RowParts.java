@@ -1,9 +1,12 @@
 package org.crosswalk.core.meaning;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.model.network.Mapping.Term;
+import org.crosswalk.model.value.Tau;
 
 /** Several supports may each give a part of one row, as a student and her thesis do. Each speaks only for the heads that read its part. */
 final class RowParts {
@@ -43,7 +46,10 @@ final class RowParts {
                                 row.rel().keyPlace[read] < 0 && !row.rel().isName(read))
                         .flatMap(read -> row.cells().get(read).stream())
                         .anyMatch(cell -> cell.route().size() == 1 && cell.kind() != Cell.Kind.NULL)
-                : witness.claim().cell(column) instanceof Cell given && given.kind() != Cell.Kind.NULL;
+                : witness.claim().cell(column) instanceof Cell given
+                        && given.kind() != Cell.Kind.NULL
+                        && !(row.rel().standsForARow.get(column)
+                                && EndedRows.isAnEcho(row.rel(), witness.part().life(), witness.statement(), column));
     }
 
     /**
@@ -54,33 +60,68 @@ final class RowParts {
         return !other.statement().isOwn()
                 && other.statement().isEntry()
                 && one.statement().isEntry()
-                && !one.claim().birth().equals(other.claim().birth())
+                && (!one.claim().birth().equals(other.claim().birth()) || isOnlyAPart(rel, other.claim()))
                 && !saysAnythingFor(target, rel, other)
-                && (saysAnythingFor(target, rel, one) || (isOnlyAPart(rel, other) && !isOnlyAPart(rel, one)))
+                && (saysAnythingFor(target, rel, one)
+                        || (isOnlyAPart(rel, other.claim()) && !isOnlyAPart(rel, one.claim())))
                 && one.claim().support().taint().equals(other.claim().support().taint())
                 && (Derivation.birthOfAnchor(target, one).equals(Derivation.birthOfAnchor(target, other))
-                        || isOnlyAPart(rel, other));
+                        || isOnlyAPart(rel, other.claim()));
     }
 
     private static boolean saysAnythingFor(Target target, Rel rel, Image.Witness witness) {
         for (Term term : target.rule.terms[target.anchor]) {
-            if (says(rel, witness, term.column())) {
+            if (says(rel, witness.claim(), term.column())) {
                 return true;
             }
         }
         return false;
     }
 
-    static boolean isOnlyAPart(Rel rel, Image.Witness witness) {
-        return rel.standsForARow.stream().anyMatch(column -> says(rel, witness, column))
-                && IntStream.range(0, rel.width)
-                        .allMatch(column -> rel.standsForARow.get(column) || !says(rel, witness, column));
+    /** The first support gives a row its key and its homes, so other peers' parts come after the whole. */
+    static void putLast(Rel rel, List<Statement> supports) {
+        if (!rel.standsForARow.isEmpty()) {
+            supports.sort(Comparator.comparingInt((Statement support) ->
+                            support.claim().support().taint().size())
+                    .thenComparing(support -> isAnothersPart(rel, support)));
+        }
     }
 
-    private static boolean says(Rel rel, Image.Witness witness, int column) {
-        return rel.keyPlace[column] < 0
-                && !rel.isName(column)
-                && witness.claim().cell(column) != null;
+    /** A part only repeats the name of its whole, and so replaces no correction of that. */
+    static boolean onlyRepeatsTheName(Rel rel, Image.Witness part) {
+        return isAnothersPart(rel, part.statement())
+                && part.part().life().statements.getFirst() instanceof Statement whole
+                && whole.isEntry()
+                && !isOnlyAPart(rel, whole.claim());
+    }
+
+    /** Whether a part speaks, and has none of a term's cells. It does not say that they are empty, and so is still a part at a peer that copies the row whole. */
+    static boolean lacks(Derivation derivation, Target.Formula formula) {
+        int anchor = derivation.target().anchor;
+        Claim support = derivation.witness().claim();
+        return isOnlyAPart(derivation.row(anchor).rel(), support)
+                && formula.reads().stream()
+                        .allMatch(spot -> spot.atom() == anchor && support.cell(spot.column()) == null);
+    }
+
+    private static boolean isAnothersPart(Rel rel, Statement support) {
+        return !support.isOwn() && isOnlyAPart(rel, support.claim());
+    }
+
+    /** The birth by which a support goes on under another key of its row. A part that took the whole's would speak in its place there. */
+    static Tau birthOf(Rel rel, Life row, Statement support) {
+        return isOnlyAPart(rel, support.claim()) ? support.claim().birth() : row.birthOf(support);
+    }
+
+    static boolean isOnlyAPart(Rel rel, Claim support) {
+        return !rel.standsForARow.isEmpty()
+                && rel.standsForARow.stream().anyMatch(column -> says(rel, support, column))
+                && IntStream.range(0, rel.width)
+                        .allMatch(column -> rel.standsForARow.get(column) || !says(rel, support, column));
+    }
+
+    private static boolean says(Rel rel, Claim support, int column) {
+        return rel.keyPlace[column] < 0 && !rel.isName(column) && support.cell(column) != null;
     }
 
     /** The birth of the row that a head makes of one column. It is that of the column's own row, and not of the one beside it that came first. */

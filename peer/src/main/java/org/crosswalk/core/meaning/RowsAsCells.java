@@ -1,5 +1,6 @@
 package org.crosswalk.core.meaning;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Rule;
@@ -25,6 +26,28 @@ final class RowsAsCells {
                 && formula.reads().stream()
                         .allMatch(spot -> spot.atom() == atom || target.roles[spot.atom()] != Target.Role.TWIN)
                 && part.isOnlyThereFor.stream().anyMatch(target.columnsReadOf(atom)::testBit);
+    }
+
+    /** Whether a part's transaction has deleted its whole too. That delete then says all, and its undo finds the cells as they were. */
+    static boolean goesWithItsWhole(Derivation derivation, int atom) {
+        Target target = derivation.target();
+        Image part = derivation.row(atom);
+        List<Integer> naming = target.identity.stream()
+                .flatMap(column -> target.formulas[column].reads().stream())
+                .filter(spot -> spot.atom() == atom)
+                .map(Spot::column)
+                .toList();
+        return part.rel().table.foreignKeys().stream()
+                .filter(reference -> reference.columns().containsAll(naming))
+                .anyMatch(reference -> {
+                    Rel wholes = derivation.speaker().plan.rel(reference.parent());
+                    return Ints.contains(wholes.targets, target.table)
+                            && reference.parentColumns().equals(wholes.table.key())
+                            && derivation.tables().row(wholes, part.at(Rel.ints(reference.columns())))
+                                    instanceof Image whole
+                            && derivation.speaker().tables.current(whole) instanceof Image now
+                            && (now.life().isDeleted || now.life().isDead);
+                });
     }
 
     /** How late the values are that an erasure ends in this column of the head, or in its row. */

@@ -128,7 +128,7 @@ record SeenEntries(World world, Rel rel) {
                 .flatMap(key -> world.state(rel, key).lives(rel).stream().map(life -> new Image.Piece(key, life)));
     }
 
-    /** A key or a name is not sorted out here: it decides who parts. */
+    /** A key or a name is not sorted out here: it decides who parts. Nor is what a part brings, such as a sitting that has been given to another student. */
     private Image.Piece less(Image.Piece part, Predicate<Cell> goes) {
         Life life = part.life();
         List<Mark> marks = State.minus(life.marks, mark -> rel.isValue(mark.column()) && goes.test(mark.cell()));
@@ -136,7 +136,9 @@ record SeenEntries(World world, Rel rel) {
                 claim -> claim.withoutValues((column, cell) -> rel.isValue(column) && goes.test(cell));
         List<Claim> patches = life.patches.stream().map(rest).toList();
         List<Statement> supports = life.statements.stream()
-                .map(support -> support.isEntry() && support.members().size() == 0
+                .map(support -> support.isEntry()
+                                && support.members().size() == 0
+                                && !RowParts.isOnlyAPart(rel, support.claim())
                         ? Statement.of(support.source(), rest.apply(support.claim()))
                         : support)
                 .toList();
