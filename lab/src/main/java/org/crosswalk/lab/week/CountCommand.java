@@ -64,6 +64,9 @@ public final class CountCommand implements Callable<Integer> {
             description = "Each link delays its frames by up to so long, as a busy peer does.")
     private int lagMs;
 
+    @Option(names = "--resolve", paramLabel = "N", description = "Placeholder cells to resolve before the work begins.")
+    private long cellsToResolve;
+
     @Option(names = "--changes", description = "Then count what changes of the definition cost.")
     private boolean countsChanges;
 
@@ -85,6 +88,9 @@ public final class CountCommand implements Callable<Integer> {
         if (laptops != 0 && (laptops < 0 || laptops > most)) {
             throw new ParameterException(spec.commandLine(), "--laptops must be from 0 to " + most + " here");
         }
+        if (cellsToResolve > 0 && (surrogate || renumbers)) {
+            throw new ParameterException(spec.commandLine(), "--resolve needs the standard week");
+        }
         Registers registers = Intake.generate(
                 new Plan(peers, rows, seed, List.of("127.0.0.1"), 20_000, surrogate, renumbers).checked(spec));
         NetworkFolder.write(registers.plan, registers.consortium, folder);
@@ -97,6 +103,7 @@ public final class CountCommand implements Callable<Integer> {
         run.load(loadStudents);
         long differences = run.check();
         bench.lag((from, to) -> new SplittableRandom(Objects.hash(seed, from, to)).nextInt(lagMs + 1));
+        run.resolve(cellsToResolve);
         run.work(rate, seconds);
         run.reportHeap();
         differences += run.check();

@@ -114,6 +114,27 @@ final class CountedWeek {
         report("running");
     }
 
+    /** Each campus with ids gives real ones, a transaction at a time, until so many cells have changed. */
+    void resolve(long wantedCells) {
+        SplittableRandom random = new SplittableRandom(3);
+        long left = wantedCells;
+        for (Campus campus : registers.consortium.campuses()) {
+            Numbering numbering = new Numbering(new Rows(registers, campus), left, random);
+            left -= numbering.cells;
+            for (Transaction transaction : numbering.transactions) {
+                commit(campus.name(), transaction.edits, _ -> {});
+                bench.settle();
+            }
+            if (numbering.cells > 0) {
+                out.printf(
+                        "%s resolves %d cells in %d transactions, for each: %s%n",
+                        campus.name(), numbering.cells, numbering.transactions.size(), bench.report((double)
+                                numbering.cells));
+            }
+        }
+        edits = 0;
+    }
+
     /** Returns how many rows and holds differ. */
     long check() throws IOException, InterruptedException, SQLException {
         Report report = new Report(out);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Access;
@@ -129,11 +130,22 @@ public final class Visibility implements Rows.Hiding, World {
 
     /** Runs some reading as if the preview's writes had been uncovered. */
     public void with(Preview preview, Runnable reading) {
+        var _ = seenWith(preview, () -> {
+            reading.run();
+            return true;
+        });
+    }
+
+    /** The same for a result. An own transaction may be broken off meanwhile. */
+    public <T> T seenWith(Preview preview, Supplier<T> reading) {
         previewed = preview;
         rows.forgetViews();
-        reading.run();
-        previewed = null;
-        rows.forgetViews();
+        try {
+            return reading.get();
+        } finally {
+            previewed = null;
+            rows.forgetViews();
+        }
     }
 
     @Nullable

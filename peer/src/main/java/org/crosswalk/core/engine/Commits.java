@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.crosswalk.core.admission.PendingWrite;
+import org.crosswalk.core.admission.holds.Holds;
 import org.crosswalk.core.admission.waiting.Arrival;
 import org.crosswalk.core.oldnames.OldIds;
 import org.crosswalk.core.replay.Change;
@@ -62,22 +63,26 @@ final class Commits {
                 .distinct();
     }
 
-    /** Returns null if it has turned out to be too large for one turn. Then, as after a refusal, nothing of it is left. */
+    /** Returns null if it has turned out to be too large for one turn. Then, as after a refusal, nothing of it is left. Nor is after {@link Holds.NotYet}. */
     @Nullable
-    Outcome commit(Submission submission) {
-
+    Outcome commit(Submission submission, Holds.Patience patience) {
         Tau last = core.meta.lastStamp;
         Tau bound = Tau.NONE;
         while (datedBack(submission, bound) instanceof Tau stamp) {
             core.clock.use(stamp);
             Attempt attempt = attemptAt(stamp);
-            if (commit(submission, attempt) instanceof Outcome.Committed committed) {
-                return committed;
+            try {
+                if (commit(submission, attempt, patience) instanceof Outcome.Committed committed) {
+                    return committed;
+                }
+            } catch (Holds.NotYet e) {
+                core.meta.lastStamp = last;
+                throw e;
             }
             core.meta.lastStamp = last;
             bound = attempt.nextBound(bound);
         }
-        Outcome outcome = commit(submission, attemptAt(core.clock.forTransaction(core.delivery.wallMs())));
+        Outcome outcome = commit(submission, attemptAt(core.clock.forTransaction(core.delivery.wallMs())), patience);
         if (outcome instanceof Outcome.Refused
                 && !Edit.Terms.in(submission.edits()).equals(Edit.Terms.USUAL)) {
             core.meta.lastStamp = last;
@@ -106,7 +111,7 @@ final class Commits {
         return new Attempt(core, core.replay, core.visibility, core.holds.constraints(), stamp);
     }
 
-    private @Nullable Outcome commit(Submission submission, Attempt attempt) {
+    private @Nullable Outcome commit(Submission submission, Attempt attempt, Holds.Patience patience) {
         core.batch.mark();
         core.batch.paceBy(new Effort(core.rows, core.limits.rowsOfLargeWave(), () -> {
             throw new TooLarge();
@@ -114,10 +119,14 @@ final class Commits {
         Outcome.Refused refusal = null;
         boolean isAccepted;
         try {
-            refusal = attempt.run(submission, core.ids, core.holds::tryOwn);
+            refusal = attempt.run(submission, core.ids, (write, orHold) -> core.holds.tryOwn(write, orHold, patience));
             isAccepted = refusal == null;
         } catch (TooLarge _) {
             isAccepted = false;
+        } catch (Holds.NotYet e) {
+            core.batch.paceBy(() -> {});
+            undo(attempt);
+            throw e;
         }
         core.batch.paceBy(() -> {});
         if (isAccepted) {
@@ -127,13 +136,17 @@ final class Commits {
             isAccepted = refusal == null;
         }
         if (!isAccepted) {
-            core.holds.dropOwn();
-            attempt.undo(core.gate);
-            core.batch.undo();
+            undo(attempt);
             return refusal;
         }
         core.batch.keep();
         return publish(attempt.result(), attempt.result().firing(), core.holds::showOwn);
+    }
+
+    private void undo(Attempt attempt) {
+        core.holds.dropOwn();
+        attempt.undo(core.gate);
+        core.batch.undo();
     }
 
     /** Breaks off an {@link Attempt}. */

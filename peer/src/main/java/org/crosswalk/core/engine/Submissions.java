@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.crosswalk.core.admission.holds.Holds;
 import org.crosswalk.core.boundary.Coroutine;
 import org.crosswalk.core.boundary.Identity;
 import org.crosswalk.core.boundary.Ready;
@@ -31,6 +32,12 @@ final class Submissions {
     private final Deque<Submission> small = new ArrayDeque<>();
     private final Deque<Submission> large = new ArrayDeque<>();
 
+    /** Those that give very many rows other ids. The step of the first is drafted before it has a stamp, so nothing can outdate it. */
+    private final Deque<Submission> rebinding = new ArrayDeque<>();
+
+    /** The next of those waits for this one's speakers. Else the seals of all later own transactions would wait for ever more of them. */
+    private Tau lastRebinding = Tau.NEVER;
+
     // Of the first large one.
     private @Nullable LargeCommit running;
     private int tries;
@@ -48,7 +55,7 @@ final class Submissions {
     }
 
     boolean isEmpty() {
-        return small.isEmpty() && large.isEmpty();
+        return small.isEmpty() && large.isEmpty() && rebinding.isEmpty();
     }
 
     boolean hasSmallDue(Core core) {
@@ -56,7 +63,13 @@ final class Submissions {
     }
 
     boolean isDue(Core core) {
-        return running != null ? !running.isEarly() || hasSmallDue(core) : !isEmpty() && hasRoom(core);
+        return hasSmallDue(core)
+                || hasRebindingDue(core)
+                || (running != null ? !running.isEarly() : !large.isEmpty() && hasRoom(core));
+    }
+
+    private boolean hasRebindingDue(Core core) {
+        return !rebinding.isEmpty() && hasRoom(core) && !core.jobs.hasAny(lastRebinding);
     }
 
     long wakeAtMs() {
@@ -79,17 +92,47 @@ final class Submissions {
                 && !core.budget.isSpent()
                 && edits < EDITS_PER_TURN) {
             Submission next = small.remove();
-            Outcome outcome = knownAnswer(core, next);
-            if (outcome == null && next.edits().size() < core.limits.rowsOfLargeCommit()) {
-                outcome = core.commits.commit(next);
-                edits += outcome == null ? EDITS_PER_TURN : next.edits().size() + 1;
-            }
-            if (outcome == null) {
-                large.add(next);
-            } else {
-                answers.add(new Ready.Answer(next.request(), outcome));
+            try {
+                edits +=
+                        commit(core, next, rebinding.isEmpty() ? Holds.Patience.FIRST : Holds.Patience.BEHIND, answers);
+            } catch (Holds.NotYet _) {
+                rebinding.add(next);
+                edits += EDITS_PER_TURN;
             }
         }
+        if (hasRebindingDue(core) && (running == null || !running.isEnding()) && core.holds.draftRebinding()) {
+            rebind(core, answers);
+        }
+    }
+
+    /** Tries the first of those again. If it has been behind another, that only begins its draft. */
+    private void rebind(Core core, List<Ready.Answer> answers) {
+        Holds.Patience patience = core.holds.hasRebinding() ? Holds.Patience.HAS_WAITED : Holds.Patience.FIRST;
+        Submission first = rebinding.remove();
+        core.budget.renew();
+        try {
+            var _ = commit(core, first, patience, answers);
+            core.holds.dropRebinding();
+            lastRebinding = core.meta.lastStamp;
+        } catch (Holds.NotYet _) {
+            rebinding.addFirst(first);
+        }
+    }
+
+    /** Answers it, or sets it aside as large. Returns for how many edits that counts. */
+    private int commit(Core core, Submission next, Holds.Patience patience, List<Ready.Answer> answers) {
+        Outcome outcome = knownAnswer(core, next);
+        int edits = 0;
+        if (outcome == null && next.edits().size() < core.limits.rowsOfLargeCommit()) {
+            outcome = core.commits.commit(next, patience);
+            edits = outcome == null ? EDITS_PER_TURN : next.edits().size() + 1;
+        }
+        if (outcome == null) {
+            large.add(next);
+        } else {
+            answers.add(new Ready.Answer(next.request(), outcome));
+        }
+        return edits;
     }
 
     private @Nullable Outcome knownAnswer(Core core, Submission submission) {

@@ -33,6 +33,16 @@ public record Limits(int unsealedRows, int untakenBytes, int rowsPerSlice, int c
         return rowsOfLargeWave() * Math.min(rowsPerSlice, 4);
     }
 
+    /** So many rows that only mention a placeholder are kept out of the trial of a step that binds it. */
+    public int rowsOfRebinding() {
+        return equals(USUAL) ? 512 : 2;
+    }
+
+    /** So many of those get their new values in one turn. */
+    public int rowsOfRebindingAtOnce() {
+        return equals(USUAL) ? 4_096 : 2;
+    }
+
     /** A step that is made in pages has no former rows to list for the operator, and a larger one must be made so. */
     public int rowsOfListedStep() {
         return rowsPerSlice < USUAL.rowsPerSlice ? 1_000 : 100_000;

@@ -47,6 +47,10 @@ public final class Batch {
         pacer.run();
     }
 
+    public Runnable pacer() {
+        return pacer;
+    }
+
     /** The pacer may pause the work, or end it with an exception. */
     public void paceBy(Runnable other) {
         pacer = other;

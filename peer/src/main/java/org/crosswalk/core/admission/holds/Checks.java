@@ -68,6 +68,11 @@ record Checks(
     /** Uncovers an own transaction. The trial ends if it breaks a rule under the present holds. */
     Outcome.@Nullable Refused tryOwn(PendingWrite write, boolean orHold) {
         trial.uncover(List.of(write));
+        return judgeOwn(write, orHold);
+    }
+
+    /** The same once it is uncovered. */
+    Outcome.@Nullable Refused judgeOwn(PendingWrite write, boolean orHold) {
         trial.refresh();
         Outcome.Refused refusal = new OwnTransaction(write.wave(), orHold, trial, standing).refusal(this::finder);
         if (refusal != null) {

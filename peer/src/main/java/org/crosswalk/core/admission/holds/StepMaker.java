@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.crosswalk.core.admission.Part;
 import org.crosswalk.core.admission.PendingWrite;
@@ -138,9 +139,16 @@ final class StepMaker {
     }
 
     static void forEachChange(Trial trial, ChangeVisitor visitor) {
+        forEachChange(trial.rows(), trial::shownAt, visitor);
+    }
+
+    static void forEachChange(
+            Collection<TrialRow> items,
+            BiFunction<RowAddress, TrialRow, @Nullable ShownRow> shown,
+            ChangeVisitor visitor) {
         Map<RowAddress, ShownRow> before = new HashMap<>();
         Map<RowAddress, @Nullable TrialRow> after = new LinkedHashMap<>();
-        for (TrialRow item : trial.rows()) {
+        for (TrialRow item : items) {
             boolean isChanged = item.isChanged() || ShownRow.isPassedOn(item.shownBefore, item.shownNow);
             if (isChanged && item.before instanceof Value[] values) {
                 RowAddress address = RowAddress.of(item.rel(), values);
@@ -153,7 +161,7 @@ final class StepMaker {
         }
         after.forEach((address, item) -> {
             ShownRow old = before.get(address);
-            ShownRow now = item == null ? null : trial.shownAt(address, item);
+            ShownRow now = item == null ? null : shown.apply(address, item);
             if (!ShownRow.haveSameValues(old, now) || ShownRow.isPassedOn(old, now)) {
                 visitor.visit(address, old, now);
             }

@@ -49,7 +49,7 @@ final class Trial {
     private Set<TrialRow> stale = new LinkedHashSet<>();
     private Map<Tau, List<Part>> partsOf = new HashMap<>();
     /** The values all of whose rows are stale already. */
-    private final Set<Value> rebound = new HashSet<>();
+    private final Set<Value> rebound = new LinkedHashSet<>();
 
     private Disturbance disturbance;
     private long weight;
@@ -207,8 +207,11 @@ final class Trial {
     void takeWithin(long most, Collection<Key> rest, Runnable taking) {
         mostWeight = most;
         leftOut = rest;
-        taking.run();
-        mostWeight = Long.MAX_VALUE;
+        try {
+            taking.run();
+        } finally {
+            mostWeight = Long.MAX_VALUE;
+        }
     }
 
     void uncover(List<PendingWrite> writes) {
@@ -217,20 +220,54 @@ final class Trial {
 
     /** If they may change more rows than it has room for, it ends instead, and says so. */
     boolean uncoverWithin(List<PendingWrite> writes, long most) {
-        Set<Tau> waves = new HashSet<>();
+        return takeMore(takeIn(writes, most), most, false) && reveal(writes);
+    }
+
+    /** Takes in what these write. Returns the items that only mention a placeholder, as far as it would then weigh more. */
+    List<Key> takeIn(List<PendingWrite> writes, long most) {
         List<Key> rest = new ArrayList<>(0);
-        for (PendingWrite write : writes) {
-            takeWithin(most, rest, () -> write.parts(batch).forEach(this::beforeUncovering));
-            waves.add(write.wave());
+        writes.forEach(write -> takeWithin(most, rest, () -> write.parts(batch).forEach(this::beforeUncovering)));
+        return rest;
+    }
+
+    /** The values whose rows it has taken in or left out, since it last looked. */
+    Set<Value> rebound() {
+        return rebound;
+    }
+
+    /**
+     * If it has no room for them, it ends instead, and says so.
+     *
+     * @param withMerged also all that any of its rows may merge with
+     */
+    boolean takeMore(Collection<Key> ids, long most, boolean withMerged) {
+        for (Key id : ids) {
+            if (weight >= most && !items.containsKey(id)) {
+                end();
+                return false;
+            }
+            lookAgain(read(id));
         }
-        if (!rest.isEmpty()) {
-            end();
-            return false;
+        for (TrialRow item : withMerged ? List.copyOf(items.values()) : List.<TrialRow>of()) {
+            if (!item.hasRelated) {
+                related.forEachMerged(read(item.id()), this::lookAgain);
+            }
         }
+        return true;
+    }
+
+    /** After all that these may change has been taken in. Returns true. */
+    boolean reveal(List<PendingWrite> writes) {
+        Set<Tau> waves = new HashSet<>();
+        writes.forEach(write -> waves.add(write.wave()));
         announce(serial -> waves.contains(visibility.pendingWave(serial)));
         writes.forEach(write -> write.uncover(visibility, batch));
         related.forget();
         return true;
+    }
+
+    void markStale(TrialRow item) {
+        stale.add(item);
     }
 
     void announce(LongPredicate isUncovered) {
