@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.crosswalk.core.storage.Space;
 
 /** What the engines of a {@link Bench} have done over some time. */
@@ -38,6 +40,9 @@ public final class Costs {
     private final Map<Count, LongAdder> counts = new EnumMap<>(Count.class);
     private final long[] putsBySpace = new long[Byte.MAX_VALUE + 1];
     private final Map<String, Long> nanosByPeer = new HashMap<>();
+    /** Of all that was put, in its order. A change that only saves work leaves it as it is. */
+    private final Checksum digest = new CRC32C();
+
     private long longestTurnNanos;
 
     public long of(Count what) {
@@ -52,7 +57,7 @@ public final class Costs {
                 .collect(Collectors.joining(
                         ", ",
                         "%.1f us, ".formatted(nanos / by / 1e3),
-                        "; longest turn " + longestTurnNanos / 1_000_000 + " ms"));
+                        "; digest %08x; longest turn %d ms".formatted(digest.getValue(), longestTurnNanos / 1_000_000)));
     }
 
     /** The peers that have worked most, each with its milliseconds. */
@@ -85,7 +90,9 @@ public final class Costs {
         return counts.computeIfAbsent(what, _ -> new LongAdder());
     }
 
-    void addPut(byte[] key) {
+    void addPut(byte[] key, byte[] value) {
+        digest.update(key);
+        digest.update(value);
         add(Count.PUTS, 1);
         putsBySpace[key[0]]++;
     }

@@ -50,7 +50,7 @@ final class CountingStore implements Store {
                 costs.get().add(Count.DELETES, 1);
                 all.remove(write.key());
             } else {
-                costs.get().addPut(write.key());
+                costs.get().addPut(write.key(), value);
                 hasWrittenRows |= write.key()[0] == Space.ROW.code;
                 all.put(write.key(), value);
             }
