@@ -57,7 +57,8 @@ public final class Costs {
                 .collect(Collectors.joining(
                         ", ",
                         "%.1f us, ".formatted(nanos / by / 1e3),
-                        "; digest %08x; longest turn %d ms".formatted(digest.getValue(), longestTurnNanos / 1_000_000)));
+                        "; digest %08x; longest turn %d ms"
+                                .formatted(digest.getValue(), longestTurnNanos / 1_000_000)));
     }
 
     /** The peers that have worked most, each with its milliseconds. */

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,11 +38,29 @@ public final class ShortStream {
     }
 
     public static ShortStream stream(Collection<?> all) {
-        return all.isEmpty() ? EMPTY : new ShortStream(all.iterator(), null, null, null);
+        return (all instanceof PlainList<?> list ? list.size == 0 : all.isEmpty())
+                ? EMPTY
+                : new ShortStream(all.iterator(), null, null, null);
     }
 
     public static ShortStream stream(Object[] all) {
-        return stream(FixedList.keeping(all));
+        return stream(PlainList.keeping(all));
+    }
+
+    public static boolean anyMatch(Collection<?> all, Predicate<Object> test) {
+        return all instanceof PlainList<?> list
+                ? list.hasOutcome(test, true)
+                : stream(all).anyMatch(test);
+    }
+
+    public static boolean noneMatch(Collection<?> all, Predicate<Object> test) {
+        return !anyMatch(all, test);
+    }
+
+    public static boolean allMatch(Collection<?> all, Predicate<Object> test) {
+        return all instanceof PlainList<?> list
+                ? !list.hasOutcome(test, false)
+                : stream(all).allMatch(test);
     }
 
     public ShortStream filter(Predicate<Object> test) {
@@ -68,6 +88,28 @@ public final class ShortStream {
         return first == END ? Optional.empty() : Optional.of(first);
     }
 
+    public Optional<?> findAny() {
+        return findFirst();
+    }
+
+    public Object reduce(Object identity, BinaryOperator<Object> combiner) {
+        Object result = identity;
+        for (Object item = next(); item != END; item = next()) {
+            result = combiner.apply(result, item);
+        }
+        return result;
+    }
+
+    public Optional<?> min(Comparator<Object> order) {
+        Object first = next();
+        return first == END ? Optional.empty() : Optional.of(reduce(first, BinaryOperator.minBy(order)));
+    }
+
+    public Optional<?> max(Comparator<Object> order) {
+        Object first = next();
+        return first == END ? Optional.empty() : Optional.of(reduce(first, BinaryOperator.maxBy(order)));
+    }
+
     public void forEach(Consumer<Object> action) {
         for (Object item = next(); item != END; item = next()) {
             action.accept(item);
@@ -77,15 +119,19 @@ public final class ShortStream {
     public List<?> toList() {
         Object first = next();
         if (first == END) {
-            return FixedList.of();
+            return PlainList.EMPTY;
         }
-        Object[] items = {first};
-        int size = 1;
+        Object second = next();
+        if (second == END) {
+            return PlainList.fixedWith(first);
+        }
+        Object[] items = {first, second};
+        int size = 2;
         for (Object item = next(); item != END; item = next()) {
             items = size < items.length ? items : Arrays.copyOf(items, 2 * size);
             items[size++] = item;
         }
-        return FixedList.keeping(size == items.length ? items : Arrays.copyOf(items, size));
+        return PlainList.keeping(size == items.length ? items : Arrays.copyOf(items, size));
     }
 
     private Object next() {

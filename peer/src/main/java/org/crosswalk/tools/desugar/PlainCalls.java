@@ -14,17 +14,17 @@ import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.crosswalk.model.plain.FixedList;
+import org.crosswalk.model.plain.ListCalls;
 
-/** Has {@link FixedList} make the lists that the JDK would make unmodifiable, and copies arrays without a call into the JVM. */
+/** Has {@link ListCalls} make and read lists, and copies arrays without a call into the JVM. */
 final class PlainCalls implements CodeTransform {
-    private static final ClassDesc FIXED = ClassDesc.of(FixedList.class.getName());
+    private static final ClassDesc CALLS = ClassDesc.of(ListCalls.class.getName());
     private static final Set<String> OWNERS = Set.of("java/util/List", "java/util/stream/Stream");
     private static final MethodTypeDesc COPY =
             MethodTypeDesc.of(CD_Object.arrayType(), CD_Object.arrayType(), CD_Object.arrayType());
 
     /** Their names and descriptors. The receiver of the call that one stands for is its first parameter. */
-    private static final Set<String> STAND_INS = Arrays.stream(FixedList.class.getDeclaredMethods())
+    private static final Set<String> STAND_INS = Arrays.stream(ListCalls.class.getDeclaredMethods())
             .filter(method -> Modifier.isStatic(method.getModifiers()) && Modifier.isPublic(method.getModifiers()))
             .map(method -> method.getName()
                     + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
@@ -43,11 +43,11 @@ final class PlainCalls implements CodeTransform {
                 ? call.typeSymbol().insertParameterTypes(0, owner)
                 : call.typeSymbol();
         if (OWNERS.contains(call.owner().asInternalName()) && STAND_INS.contains(name + type.descriptorString())) {
-            code.invokestatic(FIXED, name, type);
+            code.invokestatic(CALLS, name, type);
         } else if (name.equals("clone")
                 && owner.isArray()
                 && !owner.componentType().isPrimitive()) {
-            code.dup().arraylength().anewarray(owner.componentType()).invokestatic(FIXED, "copy", COPY);
+            code.dup().arraylength().anewarray(owner.componentType()).invokestatic(CALLS, "copy", COPY);
         } else {
             code.with(element);
         }

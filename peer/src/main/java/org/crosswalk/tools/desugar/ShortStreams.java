@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.model.plain.ShortStream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a {@link ShortStream} in the place of each stream that one expression begins and ends, with no steps but those which that has. */
 final class ShortStreams implements CodeTransform {
@@ -41,12 +42,16 @@ final class ShortStreams implements CodeTransform {
     private static final MethodTypeDesc OF_AN_ARRAY = MethodTypeDesc.of(STREAM, CD_Object.arrayType());
     private static final Set<String> STEPS = Set.of("filter", "map");
     private static final Set<String> ENDS =
-            Set.of("anyMatch", "allMatch", "noneMatch", "findFirst", "forEach", "toList");
+            Set.of("anyMatch", "allMatch", "noneMatch", "findFirst", "findAny", "forEach", "toList", "min", "max");
+    /** The ends that need no stream at all, if they follow a collection at once. */
+    private static final Set<String> TESTS = Set.of("anyMatch", "allMatch", "noneMatch");
 
     private final List<CodeElement> elements;
 
     /** The positions of the calls that are replaced. */
     private final BitSet replaced = new BitSet();
+
+    private final BitSet direct = new BitSet();
 
     private int copied;
 
@@ -59,15 +64,27 @@ final class ShortStreams implements CodeTransform {
         int at = copied++;
         if (!(element instanceof InvokeInstruction call)) {
             code.with(element);
+        } else if (direct.get(at)) {
+            code.invokestatic(
+                    SHORT, call.name().stringValue(), call.typeSymbol().insertParameterTypes(0, CD_Collection));
         } else if (replaced.get(at)) {
             MethodTypeDesc type = call.typeSymbol();
             code.invokevirtual(
                     SHORT,
                     call.name().stringValue(),
                     type.returnType().equals(STREAM) ? type.changeReturnType(SHORT) : type);
-        } else if (beginsAStream(call) && replaceCallsAfter(at)) {
-            ClassDesc source = call.opcode() == Opcode.INVOKESTATIC ? CD_Object.arrayType() : CD_Collection;
-            code.invokestatic(SHORT, "stream", MethodTypeDesc.of(SHORT, source));
+        } else if (beginsAStream(call) && callsAfter(at) instanceof List<Integer> calls) {
+            boolean isOfAnArray = call.opcode() == Opcode.INVOKESTATIC;
+            if (!isOfAnArray
+                    && TESTS.contains(((InvokeInstruction) elements.get(calls.getFirst()))
+                            .name()
+                            .stringValue())) {
+                direct.set(calls.getFirst());
+            } else {
+                calls.forEach(replaced::set);
+                code.invokestatic(
+                        SHORT, "stream", MethodTypeDesc.of(SHORT, isOfAnArray ? CD_Object.arrayType() : CD_Collection));
+            }
         } else {
             code.with(element);
         }
@@ -82,8 +99,8 @@ final class ShortStreams implements CodeTransform {
                                 && call.typeSymbol().equals(OF_AN_ARRAY)));
     }
 
-    /** Follows the stream on the stack to its end. False, and nothing is replaced, if anything else is done with it or the code branches. */
-    private boolean replaceCallsAfter(int start) {
+    /** Follows the stream on the stack to its end. Null if anything else is done with it, or the code branches. */
+    private @Nullable List<Integer> callsAfter(int start) {
         List<Integer> calls = new ArrayList<>();
         int above = 0;
         for (int at = start + 1; at < elements.size() && above >= 0; at++) {
@@ -96,10 +113,9 @@ final class ShortStreams implements CodeTransform {
                     if (!call.owner().asSymbol().equals(STREAM)
                             || call.opcode() != Opcode.INVOKEINTERFACE
                             || taken(call) != above + 1) {
-                        return false;
-                    } else if (ENDS.contains(name)) {
-                        calls.forEach(replaced::set);
-                        return true;
+                        return null;
+                    } else if (ENDS.contains(name) || (name.equals("reduce") && taken(call) == 3)) {
+                        return calls;
                     }
                     above = STEPS.contains(name) ? 0 : -1;
                 }
@@ -110,7 +126,7 @@ final class ShortStreams implements CodeTransform {
                 default -> {}
             }
         }
-        return false;
+        return null;
     }
 
     private boolean jumpedTo(LabelTarget target) {

@@ -192,6 +192,9 @@ class DesugarerTest {
                     out.add(all.stream().noneMatch(TWO::equals));
                     out.add(all.stream().anyMatch(all.stream().filter(odd).toList()::contains));
                     Arrays.stream(all.toArray()).forEach(out::add);
+                    out.add(all.stream().filter(odd).findAny() + " " + all.stream().reduce(TWO, (a, b) -> 3 * a - b));
+                    Comparator<Integer> byParity = Comparator.comparing(n -> n % 2);
+                    out.add(all.stream().min(byParity) + " " + all.stream().max(byParity));
                 }
 
                 void longOnes(List<Integer> all) {
@@ -239,6 +242,8 @@ class DesugarerTest {
         Path copy = compareWithItsCopy("org.crosswalk.core.Lists", LISTS, folder);
         assertThat(methodsThatCall(copy, call -> call.owner().name().equalsString("java/util/stream/Stream")))
                 .containsExactly("longOnes");
+        assertThat(methodsThatCall(copy, call -> call.owner().name().equalsString("java/util/ArrayList")))
+                .isEmpty();
     }
 
     @Test

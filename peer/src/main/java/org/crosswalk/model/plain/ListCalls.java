@@ -1,0 +1,76 @@
+package org.crosswalk.model.plain;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What stands in for the methods of {@code List} and {@code Stream} with these names. The receiver of a call is its first parameter here. */
+public final class ListCalls {
+    private ListCalls() {}
+
+    public static List<?> of() {
+        return PlainList.EMPTY;
+    }
+
+    public static List<?> of(Object only) {
+        return PlainList.fixedWith(requireNonNull(only));
+    }
+
+    public static List<?> of(Object first, Object second) {
+        return PlainList.keeping(new Object[] {requireNonNull(first), requireNonNull(second)});
+    }
+
+    public static List<?> of(Object first, Object second, Object third) {
+        return PlainList.keeping(new Object[] {requireNonNull(first), requireNonNull(second), requireNonNull(third)});
+    }
+
+    public static List<?> of(Object[] all) {
+        return all.length == 1 ? of(all[0]) : withoutNull(copy(all, new Object[all.length]));
+    }
+
+    public static List<?> copyOf(Collection<?> all) {
+        if (all instanceof PlainList<?> plain && (plain.isFixed() || plain.size <= 1)) {
+            return plain.isFixed() ? plain : plain.size == 0 ? of() : of(plain.at(0));
+        }
+        return withoutNull(all.toArray());
+    }
+
+    private static List<?> withoutNull(Object[] items) {
+        for (Object item : items) {
+            requireNonNull(item);
+        }
+        return PlainList.keeping(items);
+    }
+
+    public static List<?> toList(Stream<?> all) {
+        return PlainList.keeping(all.toArray());
+    }
+
+    /** For an array's {@code clone}. Returns the second, which is at least as long. */
+    public static Object[] copy(Object[] from, Object[] to) {
+        System.arraycopy(from, 0, to, 0, from.length);
+        return to;
+    }
+
+    public static int size(List<?> list) {
+        return list instanceof PlainList<?> plain ? plain.size : list.size();
+    }
+
+    public static boolean isEmpty(List<?> list) {
+        return size(list) == 0;
+    }
+
+    public static Object get(List<?> list, int at) {
+        return list instanceof PlainList<?> plain && at >= 0 && at < plain.size ? plain.at(at) : list.get(at);
+    }
+
+    public static Object getFirst(List<?> list) {
+        return list instanceof PlainList<?> plain && plain.size > 0 ? plain.at(0) : list.getFirst();
+    }
+
+    public static Object getLast(List<?> list) {
+        return list instanceof PlainList<?> plain && plain.size > 0 ? plain.at(plain.size - 1) : list.getLast();
+    }
+}
