@@ -9,6 +9,7 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import org.junit.jupiter.api.Test;
 
@@ -95,7 +96,9 @@ class ArchitectureTest {
                 .should()
                 .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
                         "the target is a clock, a setting or a source of chance",
-                        access -> access.getTarget().getFullName().matches(CLOCK_OR_CHANCE)))
+                        // A stream of ours must have parallel(), and the compiler adds a bridge that calls it.
+                        access -> access.getTarget().getFullName().matches(CLOCK_OR_CHANCE)
+                                && !access.getOrigin().getModifiers().contains(JavaModifier.BRIDGE)))
                 .check(PRODUCT);
     }
 }

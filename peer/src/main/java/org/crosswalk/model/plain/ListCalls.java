@@ -45,12 +45,12 @@ public final class ListCalls {
     }
 
     public static List<?> toList(Stream<?> all) {
-        return PlainList.keeping(all.toArray());
+        return all instanceof ShortStream<?> plain ? plain.toList() : PlainList.keeping(all.toArray());
     }
 
-    /** For an array's {@code clone}. Returns the second, which is at least as long. */
+    /** For an array's {@code clone} and {@code Arrays.copyOf}. Returns the second. */
     public static Object[] copy(Object[] from, Object[] to) {
-        System.arraycopy(from, 0, to, 0, from.length);
+        System.arraycopy(from, 0, to, 0, Math.min(from.length, to.length));
         return to;
     }
 

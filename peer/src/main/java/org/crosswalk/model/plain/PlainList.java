@@ -66,6 +66,19 @@ public final class PlainList<E> extends AbstractList<E> implements RandomAccess 
         return items.length == 0 ? EMPTY : items.length == 1 ? fixedWith(items[0]) : fixed(items.length, null, items);
     }
 
+    /** An unmodifiable one with its elements. This one is not used any more. */
+    PlainList<?> fixed() {
+        if (items != null && items.length > size + FIRST_ROOM) {
+            items = toArray();
+        }
+        modCount = FIXED;
+        return size == 0 ? EMPTY : this;
+    }
+
+    int changes() {
+        return modCount;
+    }
+
     boolean isFixed() {
         return modCount == FIXED;
     }
@@ -107,7 +120,7 @@ public final class PlainList<E> extends AbstractList<E> implements RandomAccess 
         }
     }
 
-    private void requireUnchanged(int changes) {
+    void requireUnchanged(int changes) {
         if (modCount != changes) {
             throw new ConcurrentModificationException();
         }

@@ -205,6 +205,16 @@ class DesugarerTest {
                     out.add((all.isEmpty() ? Stream.of(7) : all.stream()).filter(odd).toList());
                     out.add((all.isEmpty() ? all.stream() : Stream.of(7)).filter(odd).toList());
                     out.add(Stream.concat(all.stream(), all.stream().filter(odd)).toList());
+                    out.add(Stream.concat(all.stream().filter(odd).limit(1), all.stream().takeWhile(odd)).limit(2).toList());
+                    out.add(all.stream().flatMap(n -> all.stream().filter(odd).limit(n)).distinct().toList());
+                    out.add(all.stream().flatMap(n -> all.stream().takeWhile(odd)).anyMatch(n -> n > 1));
+                    out.add(all.stream().flatMap(n -> all.stream().limit(2)).takeWhile(odd.negate()).findFirst());
+                    out.add(all.stream().flatMap(n -> n == 1 ? null : IntStream.range(0, n).boxed()
+                            .onClose(() -> out.add("closed"))).filter(odd).findFirst());
+                    out.add(all.stream().sorted().filter(odd).limit(1).toList() + " " + all.stream().filter(odd).count());
+                    out.add(all.stream().distinct().sorted().limit(3).takeWhile(n -> n < 2).mapToInt(n -> n).sum());
+                    out.add(all.stream().flatMap(Stream::ofNullable).map(String::valueOf).collect(Collectors.joining()));
+                    out.add(all.stream().reduce(Integer::sum) + " " + Stream.of(1, null).skip(1).toList());
                 }
 
                 public List<Object> get() {
@@ -212,6 +222,7 @@ class DesugarerTest {
                     List<List<Integer>> lists = List.of(List.of(), List.of(1), List.of(1, 2), List.of(2, 3, 2),
                             List.of(array), List.copyOf(new ArrayList<>(List.of(1, 2))), new ArrayList<>(List.of(1)));
                     Integer[] copy = array.clone();
+                    out.add(Arrays.toString(Arrays.copyOf(array, 2)) + Arrays.toString(Arrays.copyOf(array, 6)));
                     array[0] = 9;
                     out.add(Arrays.toString(copy) + copy.getClass());
                     for (List<Integer> list : lists) {
@@ -240,8 +251,11 @@ class DesugarerTest {
     @Test
     void plainListsAndStreamsGiveTheSameAndCallTheSameInTheSameOrder(@TempDir Path folder) throws Exception {
         Path copy = compareWithItsCopy("org.crosswalk.core.Lists", LISTS, folder);
-        assertThat(methodsThatCall(copy, call -> call.owner().name().equalsString("java/util/stream/Stream")))
-                .containsExactly("longOnes");
+        assertThat(methodsThatCall(
+                        copy,
+                        call -> call.name().equalsString("stream")
+                                && call.owner().asInternalName().startsWith("java/")))
+                .isEmpty();
         assertThat(methodsThatCall(copy, call -> call.owner().name().equalsString("java/util/ArrayList")))
                 .isEmpty();
     }
