@@ -51,7 +51,11 @@ final class Peers {
         }
 
         void submitGrades(int count) {
-            var table = network.peer(name).tables().get("grade");
+            submit("grade", count);
+        }
+
+        void submit(String tableName, int count) {
+            var table = network.peer(name).tables().get(tableName);
             engine.submit(
                     lastId,
                     null,
@@ -61,7 +65,11 @@ final class Peers {
         }
 
         int grades() {
-            return engine.rows(network.peer(name).tables().get("grade"), null, Integer.MAX_VALUE)
+            return count("grade");
+        }
+
+        int count(String table) {
+            return engine.rows(network.peer(name).tables().get(table), null, Integer.MAX_VALUE)
                     .size();
         }
 

@@ -9,7 +9,7 @@ final class Crowding {
     /** All notices that this peer has are to be said again no faster than this. */
     private static final int CALM_BYTES_PER_MS = 250, BUSY_BYTES_PER_MS = 10;
 
-    private static final long CALM_MOST_MS = 1_000, BUSY_MOST_MS = 60_000;
+    private static final long CALM_MOST_MS = 1_000, BUSY_MOST_MS = 60_000, LATE_MOST_MS = 10_000;
 
     private final Followers followers;
     private boolean isBusy;
@@ -42,6 +42,11 @@ final class Crowding {
         return isBusy
                 ? Math.clamp(bytes / BUSY_BYTES_PER_MS, 0, BUSY_MOST_MS)
                 : Math.clamp(bytes / CALM_BYTES_PER_MS, 0, CALM_MOST_MS);
+    }
+
+    /** For a late answer, at each link that has not carried its wave. */
+    long latePatienceMs() {
+        return isBusy ? Math.min(patienceMs(), LATE_MOST_MS) : 0;
     }
 
     /** For news that may be all that a transaction still waits for. */

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * concern.
  *
  * <p>After a few faults most neighbours follow an origin only because of a hello or a request. While peers are busy with a large outage, those
- * are told only once a second, unless they lack a seal.
+ * are told only once a second, unless they lack a seal. And a late answer then goes at once only by the links that have carried its wave,
+ * since that is where the wave has writes. The other followers get it later, if the wave is still stuck by then.
  */
 final class Followers {
     static final int FEW_BYTES = 16 << 10;
@@ -57,6 +58,9 @@ final class Followers {
         /** It may lack the late answers of the waves from this one on. */
         Tau answersFrom = Tau.NONE;
 
+        /** Since when it has lacked them, if they can all wait. */
+        long answersSinceMs = Long.MIN_VALUE;
+
         /** Since when it has had news to be told. */
         long behindSinceMs = Long.MAX_VALUE;
 
@@ -88,6 +92,8 @@ final class Followers {
             return link.isLaptop && (link.hasBacklog() || meta.isRecovering) && !link.isRecovering;
         }
     }
+
+    final Crowding crowding = new Crowding(this);
 
     private final Meta meta;
     private final List<Link> links;
@@ -148,6 +154,7 @@ final class Followers {
     void mention(Link link, Page page, Tau stamp) {
         Follower follower = follower(link, page);
         follower.isDirect = true;
+        link.carried.add(stamp);
         want(follower, page, stamp);
     }
 
@@ -228,15 +235,17 @@ final class Followers {
         return of(page).stream().anyMatch(follower -> follower.link == link && !follower.isGuest);
     }
 
-    /** Tells a late answer to all but its teller. Those that cannot hear it now are told when they can. */
-    void pass(Page page, Refinement answer, @Nullable Link teller) {
+    /** Tells a late answer to all but its teller. Those that cannot hear it now, or can wait for it, are told later. */
+    void pass(Page page, Refinement answer, @Nullable Link teller, long nowMs) {
         for (Follower follower : of(page)) {
             if (follower.link == teller) {
                 continue;
             }
-            if (mayHearAnswers(follower, page)) {
+            boolean canWait = crowding.latePatienceMs() > 0 && !follower.link.carried.mayHave(answer.wave());
+            if (!canWait && mayHearAnswers(follower, page)) {
                 answer.tell(follower.link);
             } else {
+                follower.answersSinceMs = Math.min(follower.answersSinceMs, canWait ? nowMs : Long.MIN_VALUE);
                 follower.answersFrom = Tau.min(follower.answersFrom, answer.wave());
                 toTell.add(page);
             }
@@ -247,16 +256,24 @@ final class Followers {
         return !follower.isPutOff() && mayHear(follower, page) && follower.link.room() > 0;
     }
 
-    private void tellMissedAnswers(Page page, Follower follower) {
+    /** Returns when to look again. */
+    private long tellMissedAnswers(Page page, Follower follower, long nowMs) {
+        if (follower.answersFrom.equals(Tau.NEVER)) {
+            return Long.MAX_VALUE;
+        } else if (nowMs < follower.answersSinceMs + crowding.latePatienceMs()) {
+            return Math.min(follower.answersSinceMs + crowding.latePatienceMs(), nowMs + LOOK_EVERY_MS);
+        }
         while (follower.answersFrom.isBefore(Tau.NEVER) && mayHearAnswers(follower, page)) {
             Tau wave = refinements.firstFrom(page.origin, follower.answersFrom);
             if (wave.equals(Tau.NEVER)) {
                 follower.answersFrom = wave;
+                follower.answersSinceMs = Long.MAX_VALUE;
             } else {
                 refinements.of(wave, Refinements.Kind.SPREAD).forEach(answer -> answer.tell(follower.link));
                 follower.answersFrom = wave.next();
             }
         }
+        return Long.MAX_VALUE;
     }
 
     /** A guest also hears that nothing is stuck any more, which the floor says in a few bytes. */
@@ -268,8 +285,9 @@ final class Followers {
         return isIdle;
     }
 
-    /** Returns when to look again. News for those that are in no hurry waits for so long. */
-    long tell(long nowMs, long patienceMs) {
+    /** Returns when to look again. */
+    long tell(long nowMs) {
+        long patienceMs = crowding.isBusy() ? crowding.shortPatienceMs() : 0;
         long wakeAtMs = Long.MAX_VALUE;
         boolean tellsNotices = nowMs >= nextNoticesMs;
         for (Iterator<Page> pages = toTell.iterator(); pages.hasNext(); ) {
@@ -277,7 +295,7 @@ final class Followers {
             boolean isTold = true;
             for (Follower follower : of(page)) {
                 long againAtMs = tell(page, follower, nowMs, tellsNotices, patienceMs);
-                tellMissedAnswers(page, follower);
+                againAtMs = Math.min(againAtMs, tellMissedAnswers(page, follower, nowMs));
                 isTold &= againAtMs == Long.MAX_VALUE && !follower.isPutOff() && !follower.awaitsRoom(page);
                 wakeAtMs = Math.min(wakeAtMs, againAtMs);
             }

@@ -202,7 +202,7 @@ final class LateAnswers {
         if (isNew) {
             noteIfRepair(answer.wave());
             refined.add(answer.wave(), nowMs);
-            followers.pass(pages.page(answer.wave().origin()), answer, teller);
+            followers.pass(pages.page(answer.wave().origin()), answer, teller, nowMs);
         }
         return isNew;
     }
