@@ -353,7 +353,12 @@ final class Followers {
         if (hasNews) {
             Page.Stretch stretch = page.after(follower.version, follower.link.room());
             stretch.write(out);
-            stretch.entries().forEach(entry -> follower.wants.add(entry.wave()));
+            Tau told = stretch.reached() >= page.version() ? page.mark() : follower.mark;
+            for (Page.Entry entry : stretch.entries()) {
+                if (entry.wave().isAfter(told)) {
+                    follower.wants.add(entry.wave());
+                }
+            }
             follower.version = stretch.reached();
         }
         boolean isAll = follower.version >= page.version();

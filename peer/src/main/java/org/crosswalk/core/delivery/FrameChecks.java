@@ -19,11 +19,13 @@ final class FrameChecks {
 
     private final Plan plan;
     private final HeadChecks heads;
+    private final NoticeReader reader;
 
     /** Since the last turn. Many neighbours may tell the same before it is taken. */
     private final Set<ByteBuffer> soundNotices = new HashSet<>();
 
-    FrameChecks(Plan plan) {
+    FrameChecks(Plan plan, NoticeReader reader) {
+        this.reader = reader;
         this.plan = plan;
         heads = new HeadChecks(plan);
     }
@@ -65,7 +67,7 @@ final class FrameChecks {
     byte[] notices(byte[] notices) {
         ByteBuffer bytes = ByteBuffer.wrap(notices);
         if (!soundNotices.contains(bytes)) {
-            Notice.read(notices);
+            reader.read(notices);
             soundNotices.add(bytes);
         }
         return notices;

@@ -25,7 +25,7 @@ final class FrameReader {
         this.greetings = greetings;
         this.meta = meta;
         this.plan = plan;
-        checks = new FrameChecks(plan);
+        checks = new FrameChecks(plan, delivery.pages.reader);
     }
 
     /** How many hellos and sections have been taken. */

@@ -201,7 +201,9 @@ final class LateAnswers {
         boolean isNew = refinements.add(answer, Kind.SPREAD);
         if (isNew) {
             noteIfRepair(answer.wave());
-            refined.add(answer.wave(), nowMs);
+            if (answer.notices().length > 0 || pages.listener.minds(answer.wave())) {
+                refined.add(answer.wave(), nowMs);
+            }
             followers.pass(pages.page(answer.wave().origin()), answer, teller, nowMs);
         }
         return isNew;

@@ -119,7 +119,7 @@ public final class Route {
         return hash;
     }
 
-    boolean anyTable(IntPredicate test) {
+    public boolean anyTable(IntPredicate test) {
         for (int step : steps) {
             if ((step & BESIDE) == 0 && test.test(step >> TABLE_SHIFT)) {
                 return true;

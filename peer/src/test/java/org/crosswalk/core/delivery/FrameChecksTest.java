@@ -36,13 +36,14 @@ class FrameChecksTest {
     @Test
     void aNeighbourGivesNoRowAsAPlaceholderParent() {
         byte[] body = withoutAMapping(List.of(new Value.Int(plan.rel("student").index), Value.NULL), new Value.Int(7));
-        assertThatThrownBy(() -> new FrameChecks(plan).message(south, body)).hasMessageContaining("no mapping gives");
+        assertThatThrownBy(() -> new FrameChecks(plan, new NoticeReader()).message(south, body))
+                .hasMessageContaining("no mapping gives");
     }
 
     @Test
     void oneThatSendsNoRowsSpeaksOfNoPlaceholder() {
         byte[] body = withoutAMapping(List.of(), new Value.Placeholder(1, 1));
-        assertThatThrownBy(() -> new FrameChecks(plan).message(south, body))
+        assertThatThrownBy(() -> new FrameChecks(plan, new NoticeReader()).message(south, body))
                 .isInstanceOf(IllegalArgumentException.class);
     }
 
@@ -60,7 +61,7 @@ class FrameChecksTest {
 
     @Test
     void oneMessageMayBeLargerThanTheWindowButNotManyTogether() {
-        FrameChecks checks = new FrameChecks(plan);
+        FrameChecks checks = new FrameChecks(plan, new NoticeReader());
         byte[] large = new byte[5 << 20];
         south.inbox.add(new Link.Incoming(1, 0, large));
         checks.inbox(south);

@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class Reach {
     private static final int MOST_ANSWERS = 5_000;
 
+    private static final int MOST_BOUNDS = 20_000;
+
+    private record Bound(int head, int effect, boolean isGuardOpen) {}
+
     private record Question(int head, int effect, Route route) {}
 
     private final Plan plan;
@@ -44,6 +48,8 @@ public final class Reach {
     private final Supplier<Landings> landings;
     private final BitSet guarded = new BitSet();
     private final Map<Question, BitSet> answers = new HashMap<>();
+    private final Map<Bound, List<Place>> bounds = new HashMap<>();
+    private final Map<BitSet, List<Place>> placesOfSets = new HashMap<>();
     /** By node. */
     private final Map<Integer, Boolean> decidesRows = new HashMap<>();
 
@@ -101,11 +107,18 @@ public final class Reach {
 
     /** The same, with or without those behind guards. */
     public List<Place> atMost(int head, int effect, boolean isGuardOpen) {
-        BitSet found = landings.get().reachedBy(graph.entry(head, effect));
-        if (!isGuardOpen) {
+        if (bounds.size() > MOST_BOUNDS) {
+            bounds.clear();
+        }
+        return bounds.computeIfAbsent(new Bound(head, effect, isGuardOpen), this::atMost);
+    }
+
+    private List<Place> atMost(Bound bound) {
+        BitSet found = landings.get().reachedBy(graph.entry(bound.head, bound.effect));
+        if (!bound.isGuardOpen) {
             found.andNot(guarded);
         }
-        return found.isEmpty() ? List.of() : places(found).toList();
+        return placesOfSets.computeIfAbsent(found, _ -> places(found).toList());
     }
 
     /** The places that the effect can reach if its row or value has come by this route. */

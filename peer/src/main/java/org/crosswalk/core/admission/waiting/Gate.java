@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -304,12 +306,8 @@ public final class Gate implements Pages.Listener {
     @Override
     public void noticed(Tau stamp) {
         boolean isStuck = pages.isStuck(stamp);
-        List<Notice> notices = isStuck ? Notice.read(pages.notices(stamp)) : List.of();
-        notices.stream()
-                .flatMap(notice -> notice.constants().stream())
-                .distinct()
-                .flatMap(guards::targetsOf)
-                .forEach(target -> pages.invite(target, stamp.origin()));
+        List<Notice> notices = pages.noticesOf(stamp);
+        inviteTargets(stamp.origin(), notices);
         for (Tau waiter : staleRows.noticed(stamp, notices)) {
             if (waves.get(waiter) != null) {
                 wake(waiter);
@@ -323,6 +321,22 @@ public final class Gate implements Pages.Listener {
         if (!isStuck) {
             completeness.noLongerStuck(stamp);
         }
+    }
+
+    private void inviteTargets(int origin, List<Notice> notices) {
+        Set<Integer> seen = new HashSet<>(0);
+        for (Notice notice : notices) {
+            for (int constant : notice.constants()) {
+                if (seen.add(constant)) {
+                    guards.targetsOf(constant).forEach(target -> pages.invite(target, origin));
+                }
+            }
+        }
+    }
+
+    @Override
+    public boolean minds(Tau stamp) {
+        return waves.get(stamp) != null || staleRows.knows(stamp);
     }
 
     @Override

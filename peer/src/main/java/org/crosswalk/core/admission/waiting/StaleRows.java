@@ -23,6 +23,7 @@ import org.crosswalk.core.delivery.AcceptedDeletes;
 import org.crosswalk.core.delivery.Notice;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Cell;
+import org.crosswalk.core.meaning.Claim;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Life;
 import org.crosswalk.core.meaning.Plan;
@@ -79,6 +80,8 @@ final class StaleRows {
     private final Rows rows;
     /** The origins that have had an end stuck since nothing last was. */
     private final BitSet enders = new BitSet();
+    /** The other peers' tables that have had a stale row since then. */
+    private final BitSet testedTables = new BitSet();
     /** Whether a delete has been stuck before its row's origin since then. */
     private boolean hasUnaccepted;
 
@@ -156,6 +159,11 @@ final class StaleRows {
         byWave.trim();
     }
 
+    /** Whether a stuck wave has stale rows here, or waves that wait for it. */
+    boolean knows(Tau wave) {
+        return byWave.get(wave) != null;
+    }
+
     /** Takes what is now stuck of a wave, and returns the waves that are to be judged again. */
     Set<Tau> noticed(Tau wave, List<Notice> notices) {
         Stuck before = Objects.requireNonNullElse(byWave.remove(wave), new Stuck(Set.of(), Set.of()));
@@ -166,12 +174,15 @@ final class StaleRows {
         }
         if (byRow.isEmpty()) {
             enders.clear();
+            testedTables.clear();
             hasUnaccepted = false;
         }
         Map<Long, Absence> rows = new HashMap<>();
         for (Notice notice : notices) {
             if (notice.isTested() && notice.to() != plan.self) {
-                rows.put(row(constants.reach().tableOf(notice.head()), notice.key()), Absence.of(notice));
+                int table = constants.reach().tableOf(notice.head());
+                rows.put(row(table, notice.key()), Absence.of(notice));
+                testedTables.set(Math.max(table, 0));
             }
             if (has(notice, Effect.ENDS) || isUnaccepted(wave, notice)) {
                 rows.put(rowHere(notice.birth()), Absence.of(notice));
@@ -197,7 +208,13 @@ final class StaleRows {
     }
 
     private static boolean has(Notice notice, int kind) {
-        return notice.effects().stream().anyMatch(effect -> effect.kind() == kind);
+        List<Notice.Effect> effects = notice.effects();
+        for (int i = 0; i < effects.size(); i++) {
+            if (effects.get(i).kind() == kind) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isUnaccepted(Tau wave, Notice notice) {
@@ -239,7 +256,7 @@ final class StaleRows {
                     .filter(claim -> claim.exists() && !claim.birth().equals(change.body.birth()))
                     .forEach(claim -> passed.add(rowHere(claim.birth())));
         }
-        if (!byRow.isEmpty()) {
+        if (!testedTables.isEmpty() && mayHavePassed(change.body)) {
             addPassedElsewhere(change, passed);
         }
     }
@@ -270,6 +287,15 @@ final class StaleRows {
             }
         }
         return row.baseTau.isSome();
+    }
+
+    private boolean mayHavePassed(Claim body) {
+        for (Cell cell : body.cells()) {
+            if (cell != null && cell.route().anyTable(testedTables::get)) {
+                return true;
+            }
+        }
+        return body.exists() && body.route().anyTable(testedTables::get);
     }
 
     private void addPassedElsewhere(Change change, Set<Long> passed) {
