@@ -58,7 +58,7 @@ public final class Instance {
         isToBeReopened = engine::isToBeReopened;
         steps = new StepPublisher(
                 engine.stepSeries(), engine.lastStep(), published -> tables().publish(published), meters);
-        driver = new Driver(engine, store, links, steps, meters);
+        driver = new Driver(engine, store, links, steps, meters, new Tick(Tick.SCHEDULER, meters.syncs.totalNs::sum));
         tables = new SqlTables(tablesFolder, peer, engine.stepSeries(), engine.lastStep(), new EngineFeed(driver));
     }
 

@@ -5,12 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongSupplier;
 
 /**
  * How long frames gather between two turns. A turn costs much the same for one frame as for twenty, so it pays to wait
  * when cores are scarce, and only then. The measure is how long the thread has queued for a core, against how long it ran.
  */
-final class Tick {
+class Tick {
     static final long LONGEST_NS = MILLISECONDS.toNanos(200);
 
     /** The nanoseconds that the reading thread has run and queued. Only Linux has it; elsewhere there is no tick. */
@@ -27,16 +28,29 @@ final class Tick {
     /** The tick grows evenly up to here. Each peer's measure is noisy, so a steeper end makes stragglers. See journal/what-a-turn-is-worth.md. */
     private static final double QUEUED_WHEN_CROWDED = 7.2;
 
+    /** If running and syncing take less of the time, handing a sync to another costs more than it gains. */
+    private static final double BUSY = 0.3;
+
+    /** A full machine has slow syncs, and its many small peers must not answer that with more work. */
+    private static final double LEAST_CORES_WHEN_BUSY = 0.15;
+
     private final Path scheduler;
+    private final LongSupplier syncsNs;
     private boolean hasRead;
     private long readAtNs;
     private long ranNs;
     private long queuedNs;
+    private long syncedNs;
+    private double latelySyncedNs;
     private double latelyRanNs;
     private double latelyQueuedNs;
+    private double latelyPassedNs;
+    private boolean isBusy;
     private long lengthNs;
 
-    Tick(Path scheduler) {
+    /** @param syncsNs how long all syncs have taken so far, on any thread */
+    Tick(Path scheduler, LongSupplier syncsNs) {
+        this.syncsNs = syncsNs;
         this.scheduler = scheduler;
     }
 
@@ -50,6 +64,11 @@ final class Tick {
         return lengthNs;
     }
 
+    /** Whether a turn's sync should run beside the next turn. {@code isMoreComing} if that is likely to be due soon. */
+    boolean overlapsSyncs(boolean isMoreComing) {
+        return isMoreComing && isBusy;
+    }
+
     private void read(long nowNs) {
         String[] times;
         try {
@@ -59,9 +78,16 @@ final class Tick {
         }
         long ran = Long.parseLong(times[0]);
         long queued = Long.parseLong(times[1]);
+        long synced = syncsNs.getAsLong();
         double kept = hasRead ? Math.exp((readAtNs - nowNs) / MEMORY_NS) : 0;
         latelyRanNs = kept * (latelyRanNs + (double) (ran - ranNs));
         latelyQueuedNs = kept * (latelyQueuedNs + (double) (queued - queuedNs));
+        latelyPassedNs = kept * (latelyPassedNs + (double) (nowNs - readAtNs));
+        latelySyncedNs = kept * (latelySyncedNs + (double) (synced - syncedNs));
+        syncedNs = synced;
+        double passedNs = Math.max(MEMORY_NS / 4, latelyPassedNs);
+        double cores = latelyRanNs / passedNs;
+        isBusy = cores >= LEAST_CORES_WHEN_BUSY && cores + latelySyncedNs / passedNs >= BUSY;
         ranNs = ran;
         queuedNs = queued;
         double share = latelyQueuedNs / Math.max(LEAST_RUN_NS, latelyRanNs);

@@ -41,7 +41,9 @@ public final class Loop extends SingleThreadIoEventLoop {
 
     private volatile boolean isAway;
     private volatile long awaySinceNs;
-    private volatile boolean isStoodIn;
+
+    /** The thread that runs the loop in the place of its own. */
+    private volatile @Nullable Thread substitute;
 
     private volatile @Nullable Thread worker;
     private long workerCpuNs;
@@ -99,7 +101,7 @@ public final class Loop extends SingleThreadIoEventLoop {
      * stay alive and clients are served.
      */
     public <T> T aside(Supplier<T> work) {
-        if (isStoodIn) {
+        if (substitute != null) {
             return work.get();
         }
         awaySinceNs = System.nanoTime();
@@ -116,10 +118,28 @@ public final class Loop extends SingleThreadIoEventLoop {
         }
     }
 
+    /** Like {@link #execute}, but if the loop's own thread is {@linkplain #aside away}, the caller runs the waiting tasks in its place. */
+    public void executeAtOnce(Runnable task) {
+        execute(task);
+        standInIfVacant(() -> runAllTasks(LONG_WORK_NS));
+    }
+
+    private void standInIfVacant(Runnable work) {
+        if (isAway && vacancy.tryAcquire()) {
+            substitute = Thread.currentThread();
+            try {
+                work.run();
+            } finally {
+                substitute = null;
+                vacancy.release();
+            }
+        }
+    }
+
     /** Whether the loop's own thread is away at work, and gets on with it. One that hangs, as on a dead disk, does not. Ask on the loop. */
     boolean isAtLongWork() {
         Thread away = worker;
-        if (!isStoodIn || away == null) {
+        if (!standIn.equals(substitute) || away == null) {
             return false;
         }
         long nowNs = System.nanoTime();
@@ -133,7 +153,7 @@ public final class Loop extends SingleThreadIoEventLoop {
 
     @Override
     public boolean inEventLoop(Thread thread) {
-        return isStoodIn ? standIn.equals(thread) : super.inEventLoop(thread);
+        return substitute instanceof Thread other ? other.equals(thread) : super.inEventLoop(thread);
     }
 
     @Override
@@ -195,17 +215,13 @@ public final class Loop extends SingleThreadIoEventLoop {
     private void watch() {
         while (!isShutdown()) {
             LockSupport.parkNanos(LOOK_EVERY_NS);
-            if (isAway && System.nanoTime() - awaySinceNs > LONG_WORK_NS && vacancy.tryAcquire()) {
-                isStoodIn = true;
-                try {
+            if (isAway && System.nanoTime() - awaySinceNs > LONG_WORK_NS) {
+                standInIfVacant(() -> {
                     while (isAway) {
                         runIo();
                         runAllTasks(LONG_WORK_NS);
                     }
-                } finally {
-                    isStoodIn = false;
-                    vacancy.release();
-                }
+                });
             }
         }
     }

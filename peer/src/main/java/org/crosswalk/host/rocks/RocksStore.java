@@ -22,7 +22,7 @@ import org.rocksdb.WriteBatch;
 
 /**
  * The store on RocksDB, which keeps no log of its own: a {@link BatchLog} holds what it has not flushed. One thread at a
- * time reads, writes and syncs it; others may copy it. Failures are {@link StoreException}s.
+ * time reads and writes it; others may sync and copy it. Failures are {@link StoreException}s.
  */
 public final class RocksStore implements Store, Syncs, AutoCloseable {
     /** Format 4 used RocksDB's log, and this mark of a sequence number in it. */
@@ -33,7 +33,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     private final NativePath path;
     private final Tuning tuning;
     private final RocksDB db;
-    private final BatchLog log;
+    private final QueuedLog log;
     private final Cursors cursors;
     private final AtomicLong writeCount = new AtomicLong();
     private long bytesSinceUpkeep;
@@ -42,7 +42,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         this.path = path;
         this.tuning = tuning;
         this.db = db;
-        this.log = log;
+        this.log = new QueuedLog(log, () -> lastFlushed(db, tuning));
         cursors = new Cursors(db);
     }
 
@@ -110,8 +110,12 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         }
     }
 
-    private static long lastFlushed(RocksDB db, Tuning tuning) throws RocksDBException {
-        return PackedBatch.number(db.get(tuning.flushedOnly, PackedBatch.NUMBER_KEY));
+    private static long lastFlushed(RocksDB db, Tuning tuning) {
+        try {
+            return PackedBatch.number(db.get(tuning.flushedOnly, PackedBatch.NUMBER_KEY));
+        } catch (RocksDBException e) {
+            throw StoreException.of(e);
+        }
     }
 
     private static void apply(RocksDB db, Tuning tuning, byte[] packed) throws RocksDBException {
@@ -149,11 +153,8 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         writeCount.incrementAndGet();
         byte[] batch = PackedBatch.of(log.nextNumber(), writes);
         try {
-            log.append(LoggedBatch.of(batch));
+            log.add(batch);
             apply(db, tuning, batch);
-            if (log.isSegmentFull()) {
-                log.roll(lastFlushed(db, tuning));
-            }
             bytesSinceUpkeep += batch.length;
             if (bytesSinceUpkeep >= UPKEEP_AFTER_BYTES) {
                 bytesSinceUpkeep = 0;
@@ -228,10 +229,11 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     /** No other call may be under way, or follow. */
     @Override
     public void close() throws IOException {
-        cursors.closeIdle();
-        db.close();
-        tuning.close();
-        path.close();
-        log.close();
+        try (path;
+                tuning;
+                db) {
+            cursors.closeIdle();
+            log.close();
+        }
     }
 }

@@ -1,6 +1,6 @@
 package org.crosswalk.host.rocks;
 
-/** The two ways to make all earlier writes of a store durable. */
+/** The two ways to make all earlier writes of a store durable. Any thread may call them, also while another writes. */
 public interface Syncs {
     /** For what nobody else has yet. A store that has lost any of it is refused, however much of its log is gone. */
     void sync();

@@ -43,6 +43,7 @@ class DriverTest {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final Meters meters = new Meters();
     private volatile boolean isDiskBroken;
+    private volatile boolean isBusy;
     private Network network;
     private RocksStore store;
     private StepPublisher steps;
@@ -65,7 +66,12 @@ class DriverTest {
                 network, new Identity("north", new byte[32], new byte[32], false, 1), store, Limits.USUAL);
         Links links = Links.start(network, "north", new Keyring(Credentials.of(folder, "north")), sockets);
         steps = new StepPublisher(engine.stepSeries(), engine.lastStep(), _ -> {}, meters);
-        driver = new Driver(engine, disk, links, steps, meters);
+        driver = new Driver(engine, disk, links, steps, meters, new Tick(Tick.SCHEDULER, () -> 0) {
+            @Override
+            boolean overlapsSyncs(boolean isMoreComing) {
+                return isBusy;
+            }
+        });
         CompletableFuture<?> firstTurn = driver.read(Engine::status);
         driver.start(failure::complete);
         firstTurn.get();
@@ -97,6 +103,92 @@ class DriverTest {
         syncs.release();
         CompletableFuture.allOf(later.toArray(CompletableFuture[]::new)).get();
         assertThat(later.getLast().get()).isEqualTo(steps.last());
+    }
+
+    @Test
+    void aBusyPeerTakesTurnsDuringASyncAndLetsEachOutAfterItsOwn() throws Exception {
+        isBusy = true;
+        CompletableFuture<Outcome> first = inATurnOfItsOwn(1);
+        await("the sync has begun", syncs::hasQueuedThreads);
+        CompletableFuture<Outcome> second = inATurnOfItsOwn(2);
+        isBusy = false;
+        CompletableFuture<Outcome> third = inATurnOfItsOwn(3);
+        assertThat(List.of(first, second, third)).noneMatch(CompletableFuture::isDone);
+        assertThat(steps.last()).isZero();
+
+        syncs.release();
+        assertThat(first.get()).isInstanceOf(Outcome.Committed.class);
+        await("the next sync has begun", syncs::hasQueuedThreads);
+        assertThat(List.of(second, third)).noneMatch(CompletableFuture::isDone);
+        assertThat(steps.last()).isEqualTo(1);
+
+        syncs.release(2);
+        assertThat(third.get()).isInstanceOf(Outcome.Committed.class);
+        assertThat(second).isCompleted();
+        assertThat(steps.last()).isEqualTo(3);
+    }
+
+    @Test
+    void aSyncedTurnDoesNotWaitForTheEndOfTheNext() throws Exception {
+        isBusy = true;
+        CompletableFuture<Outcome> commit = inATurnOfItsOwn(1);
+        await("the sync has begun", syncs::hasQueuedThreads);
+        CompletableFuture<Outcome> seenInTheNextTurn = driver.read(_ -> {
+            syncs.release(2);
+            return commit.join();
+        });
+        assertThat(seenInTheNextTurn.get()).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aFailedSyncTakesTheTurnsBehindItAlong() throws Exception {
+        isBusy = true;
+        CompletableFuture<Outcome> first = inATurnOfItsOwn(1);
+        await("the sync has begun", syncs::hasQueuedThreads);
+        CompletableFuture<Outcome> second = inATurnOfItsOwn(2);
+        isDiskBroken = true;
+        syncs.release();
+        assertThat(failure.get()).hasMessage("the disk is broken");
+        isDiskBroken = false;
+        syncs.release(100);
+        Thread.sleep(200);
+
+        driver.stop(new UnavailableException("store_failed", "the store failed"));
+        for (CompletableFuture<Outcome> commit : List.of(first, second)) {
+            assertThat(commit.exceptionNow()).hasMessageContaining("may or may not be committed");
+        }
+        assertThat(steps.last()).isZero();
+    }
+
+    @Test
+    void aSyncThatHangsBesideTheTurnsIsStuckAndSoonStopsThem() throws Exception {
+        isBusy = true;
+        List<CompletableFuture<Outcome>> commits = new ArrayList<>(List.of(inATurnOfItsOwn(0)));
+        await("the sync has begun", syncs::hasQueuedThreads);
+        sockets.loop().submit(() -> {}).get();
+        await("it is stuck", () -> {
+            watchInVain();
+            return driver.isStuck();
+        });
+
+        long turnsBefore = meters.turns.count.sum();
+        for (int id = 1; id < 2 * Releases.MOST_TURNS; id++) {
+            commits.add(insert(id));
+            Thread.sleep(10);
+        }
+        assertThat(meters.turns.count.sum() - turnsBefore).isLessThanOrEqualTo(Releases.MOST_TURNS);
+
+        syncs.release(100);
+        CompletableFuture.allOf(commits.toArray(CompletableFuture[]::new)).get();
+        driver.watch(0);
+        assertThat(driver.isStuck()).isFalse();
+    }
+
+    private CompletableFuture<Outcome> inATurnOfItsOwn(int id) throws Exception {
+        long turns = meters.turns.count.sum();
+        CompletableFuture<Outcome> outcome = insert(id);
+        await("its turn has run", () -> meters.turns.count.sum() > turns);
+        return outcome;
     }
 
     @Test

@@ -15,13 +15,15 @@ class TickTest {
     private Path scheduler;
     private Tick tick;
     private long nowMs;
+    private long syncedMs;
+    private long syncMsASecond;
     private long ranMs = 5000;
     private long queuedMs = 90_000;
 
     @BeforeEach
     void create(@TempDir Path folder) {
         scheduler = folder.resolve("schedstat");
-        tick = new Tick(scheduler);
+        tick = new Tick(scheduler, () -> syncedMs * MS);
     }
 
     @Test
@@ -45,6 +47,24 @@ class TickTest {
     }
 
     @Test
+    void onlyABusyThreadWithMoreToDoHandsItsSyncsOver() throws IOException {
+        after(10, 100, 400);
+        assertThat(tick.overlapsSyncs(true)).isFalse();
+        after(3, 500, 0);
+        assertThat(tick.overlapsSyncs(true)).isTrue();
+        assertThat(tick.overlapsSyncs(false)).isFalse();
+        after(5, 50, 0);
+        assertThat(tick.overlapsSyncs(true)).isFalse();
+        syncMsASecond = 400;
+        after(5, 50, 0);
+        assertThat(tick.overlapsSyncs(true))
+                .as("with little work on a slow disk")
+                .isFalse();
+        after(5, 200, 0);
+        assertThat(tick.overlapsSyncs(true)).as("on a slow disk").isTrue();
+    }
+
+    @Test
     void thereIsNoneWhereTheSystemDoesNotTell() {
         assertThat(tick.lengthNs(0)).isZero();
     }
@@ -53,6 +73,7 @@ class TickTest {
         long lengthNs = -1;
         for (int second = 0; second < seconds; second++) {
             nowMs += 1000;
+            syncedMs += syncMsASecond;
             ranMs += runMsASecond;
             queuedMs += queueMsASecond;
             Files.writeString(scheduler, ranMs * MS + " " + queuedMs * MS + " 7\n");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -15,6 +16,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.core.store.Store.Write;
@@ -125,6 +130,45 @@ class RocksStoreTest {
         byte[] to = Arrays.copyOf(from, last + 1 + (random.nextInt(3) == 0 ? 1 : 0));
         to[last] += (byte) (1 + random.nextInt(2));
         return to;
+    }
+
+    @Test
+    void aSyncBesideTheWriterCoversAllThatWasWrittenBeforeIt() throws Exception {
+        Random random = new Random(3);
+        try (RocksStore store = RocksStore.open(folder)) {
+            AtomicInteger written = new AtomicInteger();
+            Semaphore room = new Semaphore(0);
+            // They fill two segments and no memtable, so the log keeps them all.
+            CompletableFuture<?> writer = CompletableFuture.runAsync(() -> {
+                for (; written.get() < 300; written.incrementAndGet()) {
+                    room.acquireUninterruptibly();
+                    store.write(List.of(new Write(Ints.toByteArray(written.get()), bytes(random, 30_000))));
+                }
+            });
+            for (int round = 0; !writer.isDone(); round++) {
+                room.release(20);
+                int before = written.get();
+                Runnable sync = round % 2 == 0 ? store::sync : store::syncRelayed;
+                sync.run();
+                assertThat(BatchLog.readAfter(folder, 0).size()).isGreaterThanOrEqualTo(before);
+            }
+            writer.get();
+        }
+        try (RocksStore store = RocksStore.open(folder)) {
+            assertThat(IntStream.range(0, 300)).allMatch(number -> store.get(Ints.toByteArray(number)) != null);
+        }
+    }
+
+    @Test
+    void noSyncSucceedsAfterOneHasFailed() throws IOException {
+        try (RocksStore store = RocksStore.open(folder)) {
+            store.write(List.of(new Write(new byte[] {1}, new byte[] {1})));
+            Path segment = firstSegment();
+            Files.move(segment, folder.resolve("mislaid"));
+            assertThatThrownBy(store::sync).isInstanceOf(StoreException.class);
+            Files.move(folder.resolve("mislaid"), segment);
+            assertThatThrownBy(store::sync).isInstanceOf(StoreException.class);
+        }
     }
 
     @Test
