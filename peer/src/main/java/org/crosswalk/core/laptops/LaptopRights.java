@@ -174,6 +174,15 @@ final class LaptopRights {
         return columns.isEmpty() || (limit(rel).rights().writesEverywhere(columns) && isFreeOfOtherRows(rel));
     }
 
+    /** An insert spells out the defaults that it had left out, once its row has met another that has values there. */
+    Change withoutDefaults(Change change) {
+        Cell[] typed = change.body.cells().clone();
+        for (int c = 0; !change.rel.isBindings() && change.body.exists() && c < typed.length; c++) {
+            typed[c] = typed[c] instanceof Cell cell && limit(change.rel).isLeftOut(c, cell) ? null : typed[c];
+        }
+        return change.saying(change.body.withCells(typed));
+    }
+
     boolean isNoNews(Change change, Past past) {
         Rel rel = change.rel;
         List<Value> key = plan.open(change.row);

@@ -272,7 +272,10 @@ public final class LimitedLaptops implements Replay.Screen {
         boolean isAllowed = true;
         for (Change whole : doubtful) {
             Change change = LaptopChange.withoutEchoes(whole, place.laptop(), past);
-            List<Long> hashes = List.of(LaptopChange.hash(whole), LaptopChange.hash(change));
+            List<Long> hashes = List.of(
+                    LaptopChange.hash(whole),
+                    LaptopChange.hash(change),
+                    LaptopChange.hash(laptop.rights.withoutDefaults(change)));
             List<List<Long>> met = laptop.rights
                     .birthsMet(change, past)
                     .map(births -> births.stream().map(Tau::hash).toList())
