@@ -113,6 +113,7 @@ Begin with [third-core](third-core.md).
 | [the-record-at-format-17](the-record-at-format-17.md) | fresh seeds, stories, upgrades and faults after the last fixes, and verdicts on changed judges |
 | [entries-that-part](entries-that-part.md) | a student whom two campuses have entered, and numbers that cannot reach everybody |
 | [what-an-author-saw](what-an-author-saw.md) | corrections that name their entries, moved exams, and a laptop's way home |
+| [two-exams-stay-two](two-exams-stay-two.md) | a move to a key under which the exam's home has another |
 | [taken-out-again](taken-out-again.md) | cures that broke other things, and their commits |
 | [deletes-and-undos](deletes-and-undos.md) | what deletes, NULLs and undos reach |
 | [hidden-context](hidden-context.md) | what a wave leaves to others that are still hidden |

@@ -1,17 +1,15 @@
-# A limited laptop's move sends values to another
+# A move onto another exam never came to rest
 
-**Found by** `SemesterTest`, seed 41083, once a move had become a correction.
+**Found by** `SemesterTest`, seed 41083, once a move had become a correction. A tester found its plain form: an offline move doubled an exam, and nothing was listed.
 
 **How it showed.** A limited laptop moved an exam to the key of one that its campus had hidden. A second laptop was sent three values of the two exams, which its rights never select.
+Without laptops, a host moved Ada's exam to Bo while their home entered one for him. Home, host and a third campus ended with three different tables, and an undo could erase Bo's exam.
 
-**Cause.** As a correction the move makes the two exams one. A campus enters such an exam anew (`TakeOvers.noteHiddenHolders`), but a laptop may not know of the hidden row. This is read from the seed's story; the way of the values was not traced.
+**Cause.** The two exams became one at their home, which passes on one birth for all its own entries of a row. The host then no longer had the exam that it had moved, so it withdrew the move, and home parted them again.
+That went round until the chase was stopped. The leaked values were those of the rounds between.
 
-**Fix.** An exam's move on any laptop is a delete and an insert, as at 518cc288. That is a retreat: such an exam is not the same exam, and `OtherSchemasOfLaptopsTest.itCanCorrectAKeyAlthoughItLacksAColumn` is expected to fail again.
+**Fix.** `TakenKeys` had kept two students of one campus apart, and now does so for exams. [The decision](../two-exams-stay-two.md) has the options.
 
-**What failed.** With that rule on limited laptops only, they differ from those without limits, which `LimitedLaptopTest` finds.
+**What failed.** A laptop's move was first made a delete and an insert again, on the guess that the hidden row was the cause. That hid the seed, doubled exams, and left the same fault at every campus. Tracing the seed's events showed the loop at once.
 
-**What is left.** Seed 31 of `rights` passed before the fix and fails with it: a change of ranks refuses transactions that had been accepted. Its story commits no exam's move on a laptop. The cause is not traced.
-
-**Test.** `SemesterTest.rightsHold`.
-
-**What to try next.** The retreat is wider than the leak, and makes `LEDGER` fail wherever a laptop moves another peer's exam, as `an-exam-is-moved-on-after-a-laptops-move-was-replaced` shows. It is needed only where the campus has another limited laptop. That narrower rule is untried.
+**Tests.** `SemesterTest.rightsHold`, `4-an-offline-move-merges-no-two-exams-of-one-campus`, `4-a-later-exam-takes-a-key-back-from-an-offline-move-on-a-triangle`, `4-an-exam-that-is-moved-back-meets-no-newcomer-under-its-first-key` and `4-a-move-that-waits-for-its-key-follows-a-new-number`.

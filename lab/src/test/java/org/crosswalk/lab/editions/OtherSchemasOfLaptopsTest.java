@@ -9,7 +9,6 @@ import org.crosswalk.model.value.Value;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OtherSchemasOfLaptopsTest {
     @Test
@@ -108,7 +107,6 @@ class OtherSchemasOfLaptopsTest {
     }
 
     @Test
-    @ExpectedToFail("a new key enters the row anew, so it is refused")
     void itCanCorrectAKeyAlthoughItLacksAColumn() {
         assertThat(afterANewKey().rows("south", "exam")).contains("3 ada L1 B");
     }

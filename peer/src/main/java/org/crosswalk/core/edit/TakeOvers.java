@@ -115,21 +115,16 @@ final class TakeOvers {
         }
     }
 
-    /**
-     * An exam that is moved in the place of such a one is entered anew. As a correction it would become one with that at its source, and lose its values to it.
-     * A laptop may not know which rows its campus hides, so it does that under any key.
-     */
+    /** An exam that is moved in the place of such a one is entered anew. As a correction it would become one with that at its source, and lose its values to it. */
     void noteHiddenHolders(List<Draft> drafts) {
-        boolean isLaptop = plan.atlas.numbers.isLaptop(plan.peerName(plan.self));
         Multimap<Object, Life> deleted = deletedByKey(drafts);
         for (Draft draft : drafts) {
             draft.meetsAHiddenRow = !draft.isDeleted
                     && !draft.rel.isParent
                     && draft.keepsItsAuthor()
-                    && (isLaptop
-                            || hiddenHolders(draft, deleted)
-                                    .flatMap(holder -> holder.statements().stream())
-                                    .anyMatch(support -> staysWithinReach(support.claim())));
+                    && hiddenHolders(draft, deleted)
+                            .flatMap(holder -> holder.statements().stream())
+                            .anyMatch(support -> staysWithinReach(support.claim()));
         }
     }
 

@@ -74,6 +74,8 @@ public record Claim(
     static final int GOES_ON = 65536;
     /** In a support: a relay keeps it beyond the end of its visit, and hears no more of its row. See {@link KeptGuard}. */
     static final int KEPT_COPY = 32768;
+    /** Beside {@link #FOLLOWS}, and in the support that such a patch gives: its row cannot take a corrected key. See {@link TakenKeys}. */
+    static final int KEPT_BACK = 131072;
 
     /** The value of a support whose row inherits no children from one that its transaction ends. A transaction that keeps such children only replaces their parent. */
     public static final Value NEWCOMER = new Value.Text("N");

@@ -111,12 +111,23 @@ final class Referents {
         return null;
     }
 
-    void speak() {
+    /** By column, the references of a row as they are once it has followed its parents. Null where that changes nothing. */
+    Cell[] followed(Image.Piece child) {
+        Cell[] cells = new Cell[rel.width];
+        rel.references.forEach(reference -> follow(child, reference, cells, new Cell[rel.width]));
+        return cells;
+    }
+
+    /** @param keptBack the births of the rows for which {@link TakenKeys} has said that */
+    void speak(Stamps keptBack) {
         if (rel.references.isEmpty()) {
             return;
         }
         State item = tables.world.sibling(rel, speaker.key);
         for (Life child : Lives.asWritten(item, rel)) {
+            if (keptBack.has(child.birth)) {
+                continue;
+            }
             Cell[] cells = new Cell[rel.width];
             Cell[] notes = new Cell[rel.width];
             for (Table.ForeignKey reference : rel.references) {
@@ -162,8 +173,7 @@ final class Referents {
     }
 
     private boolean stays(Image.Piece holder, Cell[] comer, Set<Tau> asked) {
-        Cell[] cells = new Cell[rel.width];
-        rel.references.forEach(reference -> follow(holder, reference, cells, new Cell[rel.width]));
+        Cell[] cells = followed(holder);
         return Arrays.stream(cells).anyMatch(cell -> cell != null && cell.kind() == Cell.Kind.ENTERED)
                 ? isKeptBack(holder, cells, asked)
                 : rel.references.stream().anyMatch(reference -> isLeftBehind(holder, reference, comer));

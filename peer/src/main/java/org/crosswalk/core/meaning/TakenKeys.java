@@ -1,38 +1,66 @@
 package org.crosswalk.core.meaning;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Two parents that one peer has entered as two stay two at every peer. So one keeps its number for as long as a correction would make it one with the other.
+ * Two rows that one peer has entered as two stay two at every peer. So one keeps its key for as long as a correction would make it one with the other.
+ * A child that only follows its parent is left to {@link Referents}.
  * Where the number is the key, readers see that too, and the row is listed as a collision. Where rows have ids, they see both with one number, and so a
  * transaction is held.
  */
 public final class TakenKeys {
+    private final Speaker speaker;
     private final World world;
     private final Rel rel;
     /** The rows that are being asked whether they leave. One that is asked again is in a swap, and does. */
     private final Set<Tau> asked = new HashSet<>();
 
-    private TakenKeys(World world, Rel rel) {
-        this.world = world;
-        this.rel = rel;
+    private TakenKeys(Speaker speaker) {
+        this.speaker = speaker;
+        world = speaker.tables.world;
+        rel = speaker.rel;
     }
 
     static boolean mayBeIn(Rel rel, State item) {
-        return rel.isParent && rel.naming == null && item.wasRenamed;
+        return rel.naming == null && (rel.isParent ? item.wasRenamed : rel.canBeRekeyed() && hasAMove(rel, item));
+    }
+
+    private static boolean hasAMove(Rel rel, State item) {
+        for (int i = 0; i < item.marks.size(); i++) {
+            if (rel.keyPlace[item.marks.get(i).column()] >= 0
+                    && isMove(item.marks.get(i).cell())) {
+                return true;
+            }
+        }
+        for (int i = 0; i < item.inputs.size(); i++) {
+            Claim patch = item.inputs.get(i).claim();
+            for (int place = 0; !patch.exists() && place < rel.key.length; place++) {
+                if (isMove(patch.cell(rel.key[place]))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean isMove(@Nullable Cell key) {
+        return key != null && key.verb() == Cell.Verb.CORRECTION;
     }
 
     /** Whether a correction has given a row, or would give it, the key of another. */
     public static boolean collides(Image row) {
         Rel rel = row.rel();
-        return rel.isParent && (keepsBack(rel, row.life()) || hasComeAsAnother(rel, row.life()) || wasMergedHere(row));
+        return keepsBack(row.life()) || (rel.isParent && (hasComeAsAnother(rel, row.life()) || wasMergedHere(row)));
     }
 
     private static boolean wasMergedHere(Image row) {
@@ -58,22 +86,35 @@ public final class TakenKeys {
                                 .anyMatch(other -> areTwoOfOnePeer(List.of(corrected), List.of(other))));
     }
 
-    private static boolean keepsBack(Rel rel, Life life) {
-        return !life.patches.isEmpty()
-                && Arrays.stream(rel.key)
-                        .anyMatch(column -> Referents.followed(life, column) instanceof Cell kept
-                                && !rel.isReference[column]
-                                && !kept.namesItsParent());
+    static boolean keepsBack(Life life) {
+        for (int i = 0; i < life.patches.size(); i++) {
+            if (life.patches.get(i).is(Claim.KEPT_BACK)) {
+                return true;
+            }
+        }
+        return life.statements.getFirst().claim().is(Claim.KEPT_BACK);
     }
 
-    static void speak(Speaker speaker) {
+    /** Returns the births of the children that it keeps back. Their patches also have the present names of their parents. */
+    static Stamps speak(Speaker speaker) {
         Rel rel = speaker.rel;
         State item = speaker.tables.world.sibling(rel, speaker.key);
+        Stamps children = Stamps.NONE;
         for (Life life : mayBeIn(rel, item) ? Lives.asWritten(item, rel) : List.<Life>of()) {
-            if (isStoredHere(life) && new TakenKeys(speaker.tables.world, rel).isKeptBack(speaker.key, life)) {
+            if (isStoredHere(life) && new TakenKeys(speaker).isKeptBack(speaker.key, life)) {
                 Cell[] cells = new Cell[rel.width];
-                for (int column : CorrectedKey.of(rel, life).keySet()) {
-                    cells[column] = formerNumber(speaker, life, column);
+                Tables before = speaker.tables.before(movedAt(rel, life));
+                Map<Integer, Value> was = before.world.sibling(rel, speaker.key).correctedKey(rel, life.birth);
+                Map<Integer, Value> is = CorrectedKey.of(rel, life);
+                for (int column : rel.isParent ? is.keySet() : Sets.union(is.keySet(), was.keySet())) {
+                    cells[column] = formerNumber(speaker, life, column, before, was);
+                }
+                if (!rel.isParent) {
+                    Claim former = Claim.patch(life.birth, Claim.FOLLOWS, cells.clone());
+                    Life unmoved = life.with(life.statements, State.plus(life.patches, former), life.marks);
+                    Cell[] followed = new Referents(speaker).followed(new Image.Piece(speaker.key, unmoved));
+                    Arrays.setAll(cells, column -> followed[column] != null ? followed[column] : cells[column]);
+                    children = children.with(Stamps.of(life.birth));
                 }
                 speaker.give(new Given(
                         speaker.plan.self,
@@ -82,21 +123,19 @@ public final class TakenKeys {
                         List.of(new Value.Int(rel.index), Value.NULL),
                         0,
                         speaker.source(~life.birth.next().hash()),
-                        Claim.patch(life.birth, Claim.FOLLOWS, cells)));
+                        Claim.patch(life.birth, Claim.FOLLOWS | Claim.KEPT_BACK, cells)));
             }
         }
+        return children;
     }
 
     /** The one that it had before the correction. If an earlier correction had given it that, its first may be somebody else's by now. */
-    private static Cell formerNumber(Speaker speaker, Life life, int column) {
+    private static Cell formerNumber(
+            Speaker speaker, Life life, int column, Tables before, Map<Integer, Value> corrected) {
         Rel rel = speaker.rel;
         Value stored = speaker.key.get(rel.keyPlace[column]);
-        Tables before = speaker.tables.before(CorrectedKey.movedAt(rel, life));
         List<Value> key = new ArrayList<>(speaker.key);
-        before.world
-                .sibling(rel, speaker.key)
-                .correctedKey(rel, life.birth)
-                .forEach((c, value) -> key.set(rel.keyPlace[c], value));
+        corrected.forEach((c, value) -> key.set(rel.keyPlace[c], value));
         return Stream.ofNullable(before.row(rel, List.copyOf(key)))
                 .filter(was -> was.life().births.has(life.birth))
                 .map(was -> was.winner(column))
@@ -119,17 +158,38 @@ public final class TakenKeys {
     }
 
     private boolean isKeptBack(List<Value> stored, Life mover) {
-        if (CorrectedKey.of(rel, mover).isEmpty() || !asked.add(mover.birth)) {
+        if (movedAt(rel, mover).isNone() || !asked.add(mover.birth)) {
             return false;
         }
         List<Value> wanted = wanted(stored, mover);
+        List<List<Value>> spellings = rel.isParent ? List.of(wanted) : speaker.tables.spellings(rel, rel.key, wanted);
+        return spellings.stream().anyMatch(key -> isTaken(key, mover));
+    }
+
+    private boolean isTaken(List<Value> wanted, Life mover) {
         return Lives.asWritten(world.state(rel, wanted), rel).stream()
-                .anyMatch(other -> areTwoOfOnePeer(mover.statements, other.statements)
+                .anyMatch(other -> areTwoOfOnePeer(mover.statements, lessPartsOf(mover, other))
                         && (isStoredHere(other)
-                                ? CorrectedKey.of(rel, other).isEmpty() || isKeptBack(wanted, other)
+                                ? (wanted(wanted, other).equals(wanted)
+                                        ? !hasComeBackLater(other, mover)
+                                        : isKeptBack(wanted, other))
                                 : staysAt(wanted, other)
                                         && hasComeFirst(
                                                 other.statements.getFirst().claim(), mover)));
+    }
+
+    /** The entries of a row, or the rows that it is made from, may follow its move one by one. */
+    private List<Statement> lessPartsOf(Life mover, Life holder) {
+        return rel.isParent ? holder.statements : State.minus(holder.statements, support -> support.isOf(mover.births));
+    }
+
+    private boolean hasComeBackLater(Life holder, Life mover) {
+        return movedAt(rel, holder).isAfter(movedAt(rel, mover));
+    }
+
+    /** An exam's key is free for another once it has been moved, so moving it back counts too. A child that only follows its parent has not moved. */
+    private static Tau movedAt(Rel rel, Life life) {
+        return rel.isParent ? CorrectedKey.movedAt(rel, life) : CorrectedKey.chosenAt(rel, life);
     }
 
     /** A row leaves a corrected key only a round after it has got another where it is stored. */
@@ -144,15 +204,25 @@ public final class TakenKeys {
     private List<Value> wanted(List<Value> stored, Life life) {
         List<Value> key = new ArrayList<>(stored);
         CorrectedKey.of(rel, life).forEach((column, value) -> key.set(rel.keyPlace[column], value));
+        if (!rel.isParent) {
+            Cell[] followed = new Referents(speaker).followed(new Image.Piece(stored, life));
+            for (int column : rel.key) {
+                if (followed[column] instanceof Cell parent) {
+                    key.set(rel.keyPlace[column], parent.value());
+                }
+            }
+        }
         return List.copyOf(key);
     }
 
-    /** Of two rows that corrections give one key. */
+    /** Of two rows that corrections give one key. A child that only follows its parent there was first. */
     private boolean hasComeFirst(Claim rival, Life mover) {
         Tau theirs = Arrays.stream(rel.key)
-                .mapToObj(column -> rival.cell(column) instanceof Cell cell ? cell.age() : Tau.NONE)
+                .mapToObj(column -> rival.cell(column) instanceof Cell cell && (rel.isParent || isMove(cell))
+                        ? cell.age()
+                        : Tau.NONE)
                 .reduce(Tau.NONE, Tau::max);
-        return theirs.isBefore(CorrectedKey.movedAt(rel, mover));
+        return theirs.isBefore(movedAt(rel, mover));
     }
 
     /** For mappings: a row with an id, without a corrected name that another row has. The corrector itself may merge it with one that it sees. */

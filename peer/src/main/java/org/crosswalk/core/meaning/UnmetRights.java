@@ -63,6 +63,9 @@ public final class UnmetRights {
     /** At a campus, once a speaker has given what its mappings give. */
     void announce(Speaker speaker, Announcements announcements, List<Given> given) {
         Rel rel = speaker.rel;
+        if (!limited.isEmpty() && rel.hasRows && !rel.isParent) {
+            announceMoves(speaker, announcements);
+        }
         if ((!limits.containsKey(rel) && !ofChildren.containsKey(rel))
                 || speaker.tables.world.sibling(rel, speaker.key).live(rel) == null
                 || !(speaker.tables.row(rel, speaker.key, true) instanceof Image row)) {
@@ -86,6 +89,19 @@ public final class UnmetRights {
         for (int laptop : ofChildren.get(rel)) {
             if (hasEntered(laptop, row) && hasUntoldParent(laptop, row, copies)) {
                 announcements.open(laptop, tag(rel, speaker.key, EVERY_RIGHT));
+            }
+        }
+    }
+
+    /** A laptop that is told of a move gives its exam under the new key. One that goes on giving it here has lost it to a key outside its rights. */
+    private void announceMoves(Speaker speaker, Announcements announcements) {
+        Rel rel = speaker.rel;
+        for (Life life : speaker.tables.world.sibling(rel, speaker.key).lives(rel)) {
+            if (life.isRekeyed && CorrectedKey.chosenAt(rel, life).isSome()) {
+                life.statements.stream()
+                        .map(support -> support.claim().root().origin())
+                        .filter(this::isLimited)
+                        .forEach(laptop -> announcements.open(laptop, tag(rel, speaker.key, EVERY_RIGHT)));
             }
         }
     }

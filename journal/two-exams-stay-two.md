@@ -1,0 +1,31 @@
+# Two exams of one campus stay two
+
+**The problem.** A host moves an exam to a key that it sees as free, while the exam's home enters another there. [That never came to rest](bugs/limited-laptops-move-sends-values-to-another.md).
+It was played in 600 stories: six networks, natural keys and two kinds of id, either edit first, and then an undo, a regrade or a delete of either exam.
+
+| option | result |
+|---|---|
+| A laptop's move is a delete and an insert | It was tried first. The exam doubles, and campuses still flip |
+| The same, only beside another limited laptop | Not built, for the same reasons |
+| Merge them, and let home pass on both births | Not built. One grade hides the other, and a later regrade or delete cannot say which exam it means. Where the move came first they did merge, and its undo then left the host with one exam, which had the other's key |
+| **Keep the moved exam back, as a student is** | Chosen. All 600 stories end alike at every peer, or with a listed hold where the mover's exams have ids |
+
+The price is that the move does not show while the other exam is there, also if both campuses meant the same exam. It is listed as a collision, and takes effect when one of the two goes.
+
+## What the first form lacked
+
+| what failed | cure |
+|---|---|
+| The other exam was stored under another spelling of its student's id | Every spelling of the wanted key is asked |
+| On a triangle, the moved exam's copy on the longer route met the newcomer for a round, and the two circled for good | That copy is displaced, as a student's is |
+| A card that is made from a student and her thesis followed a new number in two steps, and kept itself back | A row of the mover's own births is no rival |
+| An exam was moved back to the key under which it is stored | That counts as a move |
+| Both exams followed a new number, and the later one seemed to have come second | One that only follows its parent was first |
+
+A small generator then played 300 stories of 8 to 15 inserts, moves and regrades on four keys, with outages. 29 ended wrong before, and 6 after.
+
+## What is left
+
+- Two moves of one exam in different columns that have not seen each other can lose one, if either goes back to the exam's first key.
+- The undo of a move can merge the exam with one that its home has entered under the former key meanwhile. That is listed as a collision.
+- After three moves of one exam, one that is kept back can leave the list of collisions.
