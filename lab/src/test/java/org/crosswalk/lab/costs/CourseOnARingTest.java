@@ -2,9 +2,9 @@ package org.crosswalk.lab.costs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
@@ -28,7 +28,6 @@ class CourseOnARingTest {
         """;
     private static final Value ART = new Value.Text("ART1");
     private static final Value ID = new Value.Int(7);
-    private static final String IDS = "iiiii";
     private static final int NEW_EXAMS = 5;
 
     /** So that an exam comes the other way first. */
@@ -44,59 +43,80 @@ class CourseOnARingTest {
     /** They say it by their own route alone. Mixed with another, it would change on each lap of a ring. */
     @Test
     void anExamThatTakesAShortCutChangesNothingThatOthersSayOfItsCourse() {
-        List<String> line = List.of(
-                grades(0, 1, "s > 0"),
-                grades(1, 2, "s > 0"),
-                grades(2, 3, "s > 0"),
-                grades(3, 4, "s > 0"),
-                grades(0, 3, "s = 0"),
-                corrections(3, 2, "s > 0"));
+        String ids = "iiiii";
 
-        assertThat(costOfStudentZero(line, 300, Costs.Count.PUTS))
-                .isLessThan(2 * costOfStudentZero(line, 20, Costs.Count.PUTS));
+        requireStudentZeroToCostTheSame(
+                ids,
+                Costs.Count.PUTS,
+                grades(ids, 0, 1, "s > 0"),
+                grades(ids, 1, 2, "s > 0"),
+                grades(ids, 2, 3, "s > 0"),
+                grades(ids, 3, 4, "s > 0"),
+                grades(ids, 0, 3, "s = 0"),
+                corrections(ids, 3, 2, "s > 0"));
     }
 
-    /** The last campus of the ring has it first without its title, and returns a placeholder for that. */
-    @Test
-    void aBlankThatComesHomeWakesNoExam() {
-        List<String> ring = List.of(
-                grades(0, 1, "s >= 0"),
-                grades(1, 2, "s = 0"),
-                grades(2, 3, "s = 0"),
-                grades(3, 0, "s = 0"),
-                corrections(0, 3, "s = 0"));
-
-        assertThat(costOfStudentZero(ring, 300, Costs.Count.SCANS))
-                .isLessThan(2 * costOfStudentZero(ring, 20, Costs.Count.SCANS));
+    /** The last campuses of the ring have the course first without its title, and send a placeholder for that. */
+    @ParameterizedTest
+    @ValueSource(strings = {"iiiii", "cccci", "cccic"})
+    void aBlankThatComesHomeWakesNoExam(String ring) {
+        requireStudentZeroToCostTheSame(
+                ring,
+                Costs.Count.SCANNED_KEYS,
+                grades(ring, 0, 1, "s >= 0"),
+                grades(ring, 1, 2, "s = 0"),
+                grades(ring, 2, 3, "s = 0"),
+                grades(ring, 3, 4, "s = 0"),
+                grades(ring, 4, 0, "s = 0"),
+                corrections(ring, 0, 4, "s = 0"),
+                corrections(ring, 4, 3, "s = 0"));
     }
 
-    private static String grades(int from, int to, String filter) {
+    private static String grades(String ring, int from, int to, String filter) {
         return "mapping grades%d%d: %s, %s -> %s."
-                .formatted(from, to, withCourse(IDS, from, ", title: t"), filter, withCourse(IDS, to, ", title: t"));
+                .formatted(from, to, withCourse(ring, from, ", title: t"), filter, withCourse(ring, to, ", title: t"));
     }
 
-    private static String corrections(int from, int to, String filter) {
-        return "mapping corrections%d%d: %s, %s -> %s.".formatted(from, to, grade(IDS, from), filter, grade(IDS, to));
+    private static String corrections(String ring, int from, int to, String filter) {
+        return "mapping corrections%d%d: %s, %s -> %s.".formatted(from, to, grade(ring, from), filter, grade(ring, to));
+    }
+
+    private static void requireStudentZeroToCostTheSame(String ring, Costs.Count count, String... mappings) {
+        assertThat(costOfStudentZero(ring, String.join("\n", mappings), 300).of(count))
+                .isLessThan(2 * costOfStudentZero(ring, String.join("\n", mappings), 20).of(count));
     }
 
     /** Of that student's exam, after so many others in its course. */
-    private static long costOfStudentZero(List<String> mappings, int exams, Costs.Count count) {
-        SmallNetwork network = new SmallNetwork(
-                Map.of("p0", BY_ID, "p1", BY_ID, "p2", BY_ID, "p3", BY_ID, "p4", BY_ID), String.join("\n", mappings));
-        commit(network, List.of(network.insert("p0", "course", ID, ART, new Value.Text("Art"))));
+    private static Costs costOfStudentZero(String ring, String mappings, int exams) {
+        SmallNetwork network = new SmallNetwork(schemas(ring), mappings);
+        Value title = new Value.Text("Art");
+        Value course = ring.charAt(0) == 'i' ? ID : ART;
+        commit(
+                network,
+                List.of(
+                        course.equals(ID)
+                                ? network.insert("p0", "course", ID, ART, title)
+                                : network.insert("p0", "course", ART, title)));
         commit(
                 network,
                 IntStream.rangeClosed(1, exams)
-                        .mapToObj(student -> exam(network, student, ID))
+                        .mapToObj(student -> exam(network, student, course))
                         .toList());
         int before = network.rows("p3", "exam").size();
         network.bench.report(1);
 
-        commit(network, List.of(exam(network, 0, ID)));
-        long cost = network.bench.costs().of(count);
+        commit(network, List.of(exam(network, 0, course)));
+        Costs costs = network.bench.costs();
+        network.bench.report(1);
         assertThat(network.rows("p3", "exam")).hasSize(before + 1);
         assertThat(network.rows("p3", "course")).hasSize(1);
-        return cost;
+        return costs;
+    }
+
+    private static Map<String, String> schemas(String ring) {
+        return IntStream.range(0, ring.length())
+                .boxed()
+                .collect(Collectors.toMap(at -> "p" + at, at -> ring.charAt(at) == 'i' ? BY_ID : BY_CODE));
     }
 
     private static long readsForNewExams(String ring, int exams) {
@@ -122,16 +142,14 @@ class CourseOnARingTest {
     }
 
     private static SmallNetwork network(String ring) {
-        Map<String, String> schemas = new HashMap<>();
         StringBuilder mappings = new StringBuilder();
         for (int at = 0; at < ring.length(); at++) {
             int next = (at + 1) % ring.length();
-            schemas.put("p" + at, ring.charAt(at) == 'i' ? BY_ID : BY_CODE);
             mappings.append("mapping grades%d: %s -> %s.%n"
                     .formatted(at, withCourse(ring, at, ", title: t"), withCourse(ring, next, ", title: t")));
             mappings.append("mapping corrections%d: %s -> %s.%n".formatted(at, grade(ring, next), grade(ring, at)));
         }
-        return new SmallNetwork(schemas, mappings.toString());
+        return new SmallNetwork(schemas(ring), mappings.toString());
     }
 
     private static String withCourse(String ring, int at, String more) {
