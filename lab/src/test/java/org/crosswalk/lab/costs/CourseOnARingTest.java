@@ -83,7 +83,9 @@ class CourseOnARingTest {
 
     private static void requireStudentZeroToCostTheSame(String ring, Costs.Count count, String... mappings) {
         assertThat(costOfStudentZero(ring, String.join("\n", mappings), 300).of(count))
-                .isLessThan(2 * costOfStudentZero(ring, String.join("\n", mappings), 20).of(count));
+                .isLessThan(2
+                        * costOfStudentZero(ring, String.join("\n", mappings), 20)
+                                .of(count));
     }
 
     /** Of that student's exam, after so many others in its course. */

@@ -21,6 +21,9 @@ final class Pacing {
     private static final int LAPS_TO_PACE = 8;
 
     private static final int LAPS_TO_JOIN = 5;
+    /** A wave with a few changes in each lap would take hundreds of round trips to spend the allowance, while its origin seals nothing. */
+    private static final int MOST_LAPS = 24;
+
     private static final int WAVES = 1024;
 
     private static final int MOST_ALLOWANCE = 5_000;
@@ -93,7 +96,8 @@ final class Pacing {
         return cause.isRepair()
                 ? cause.rewrites() >= FREE_REWRITES_OF_A_REPAIR
                 : overtakings.contains(cause.wave())
-                        || (cause.rewrites() >= FREE_REWRITES && lapsOf(cause) >= LAPS_TO_PACE && allowance == 0);
+                        || (cause.rewrites() >= FREE_REWRITES
+                                && lapsOf(cause) >= (allowance == 0 ? LAPS_TO_PACE : MOST_LAPS));
     }
 
     /** Whether it is to keep behind a horizon that other waves have raised. */

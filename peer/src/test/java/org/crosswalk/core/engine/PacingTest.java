@@ -46,6 +46,14 @@ class PacingTest {
     }
 
     @Test
+    void noAllowanceLetsASmallWaveGoRoundForLong() {
+        pacing.noteSent(afterRewrites(0, 0), 5_000);
+        Cause cause = afterRewrites(0, 2);
+        IntStream.range(0, 24).forEach(_ -> pacing.noteRewrite(cause));
+        assertThat(pacing.runsAway(cause)).isTrue();
+    }
+
+    @Test
     void theManyMessagesOfALateFanOutAreNoLaps() {
         IntStream.range(0, 100).forEach(_ -> pacing.noteRewrite(afterRewrites(0, 1)));
         assertThat(pacing.runsAway(afterRewrites(0, 2))).isFalse();
