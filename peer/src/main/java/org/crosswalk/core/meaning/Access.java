@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.crosswalk.model.value.Expression;
 import org.crosswalk.model.value.Value;
@@ -16,6 +18,9 @@ public final class Access {
     boolean isWatched;
     /** Whether it is only asked about the present, so that an item can be taken off it again. */
     boolean isOfThePresent;
+
+    /** The texts that rules look for in the second of its two columns, as guards do for their campuses. */
+    final Set<Value> constants = new HashSet<>(0);
 
     private final Rel rel;
     private final int[] columns;
@@ -139,6 +144,15 @@ public final class Access {
     /** Whether this is one of those constants. */
     public boolean picksFor(Rel reader, Value next) {
         return requireNonNull(rel.interests)[reader.index].hasConstant(columns.length, next);
+    }
+
+    /** Whether rules look under one first value for each of several constants. One look then serves them all. */
+    public boolean hasConstants() {
+        return !constants.isEmpty();
+    }
+
+    public boolean endsWithAConstant(List<Value> values) {
+        return hasConstants() && constants.contains(values.getLast());
     }
 
     public boolean isOfThePresent() {

@@ -34,6 +34,22 @@ final class Join {
     /** A first step that rules share which differ only in their guard's constant. It finds the guards by a column of the driver. */
     record Switch(Access access, int driverColumn, int constantColumn) {}
 
+    /** A later step that finds a row by a column of the driver and a constant, as for a guard with an id. Without that row there is no match. */
+    record Sieve(Access access, int driverColumn, Value constant) {
+        boolean mayPass(Image driver, Tables tables) {
+            Value subject = access.probe(0, driver.values()[driverColumn]);
+            List<Value> spellings = access.rel().mayBeUnknown[access.columns()[0]]
+                    ? tables.binding.spellings(subject)
+                    : List.of(subject);
+            for (int i = 0; i < spellings.size(); i++) {
+                if (tables.world.mayFind(access, spellings.get(i), constant)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
     // Ranks above any count of columns.
     private static final int GUARD = Integer.MAX_VALUE;
     private static final int BY_KEY = GUARD - 1;
@@ -59,6 +75,9 @@ final class Join {
 
     @Nullable
     Value guardConstant;
+
+    @Nullable
+    Sieve sieve;
 
     /** While it is planned: the variables that have values, and the equations among the conditions, each both ways round. */
     private final Set<Integer> known;
@@ -177,7 +196,9 @@ final class Join {
         Map<Integer, List<Expression>> computed = computed(atom);
         computed.keySet().removeIf(column -> probes.containsKey(column) || rel.mayBeUnknown[column]);
         if (computed.isEmpty() || probes.keySet().containsAll(atom.table().key())) {
-            Access access = rel.access(probes.keySet());
+            Access access = constantOf(probes, rel) instanceof Integer constant
+                    ? byConstant(position, rel, probes, constant)
+                    : rel.access(probes.keySet());
             return new Step(
                     position,
                     access,
@@ -190,6 +211,40 @@ final class Join {
                 .toList();
         return new Step(
                 position, rel.access(Rel.ints(probes.keySet()), functions, false), List.copyOf(probes.values()));
+    }
+
+    /** The column that must have a text, if one other is probed, and the two are not both of the key. Else null. */
+    private static @Nullable Integer constantOf(Map<Integer, Expression> probes, Rel rel) {
+        List<Integer> constants = probes.keySet().stream()
+                .filter(column -> probes.get(column) instanceof Literal(Value.Text _) && !rel.mayBeUnknown[column])
+                .toList();
+        return probes.size() == 2
+                        && constants.size() == 1
+                        && !probes.keySet().containsAll(rel.table.key())
+                        && !rel.table.key().containsAll(probes.keySet())
+                ? constants.getFirst()
+                : null;
+    }
+
+    private Access byConstant(int position, Rel rel, Map<Integer, Expression> probes, int constantColumn) {
+        int subject = probes.keySet().stream()
+                .filter(column -> column != constantColumn)
+                .findFirst()
+                .orElseThrow();
+        Access access = rel.access(new int[] {subject, constantColumn}, List.of(), false);
+        Value constant =
+                access.probe(1, requireNonNull(probes.get(constantColumn)).evaluate(new Value[0]));
+        access.constants.add(constant);
+        for (Term term : rule.body.get(start).terms()) {
+            if (sieve == null
+                    && !rule.deduces
+                    && !rule.isImplied[position]
+                    && term.value() instanceof Variable
+                    && term.value().equals(probes.get(subject))) {
+                sieve = new Sieve(access, term.column(), constant);
+            }
+        }
+        return access;
     }
 
     /** By column: a term that is known, and that the column must equal. */

@@ -15,13 +15,17 @@ record Match(Join join, Image[] rows, Value[] slots, boolean isBroken) {
 
     /** All matches with this driver. For a ghost, a parent that {@code tables} lacks may be in {@code spare}, which is otherwise null. */
     static List<Match> all(Join join, Image driver, Tables tables, @Nullable Tables spare) {
+        List<Image> drivers = Deduction.asSpelled(join.rule, List.of(driver), tables);
+        if (join.sieve != null && drivers.size() == 1 && !join.sieve.mayPass(drivers.getFirst(), tables)) {
+            return List.of();
+        }
         List<Match> found = new ArrayList<>(1);
         Match empty = new Match(
                 join,
                 new Image[join.rule.body.size()],
                 new Value[join.rule.mapping.variables().size()],
                 false);
-        for (Image row : Deduction.asSpelled(join.rule, List.of(driver), tables)) {
+        for (Image row : drivers) {
             if (empty.with(join.start, row) instanceof Match start) {
                 start.complete(0, tables, spare, found);
             }

@@ -27,6 +27,11 @@ public interface World {
         return true;
     }
 
+    /** False only if {@link #find} would give nothing for a value and one of the index's constants. Like the above, it only spares work. */
+    default boolean mayFind(Access index, Value first, Value constant) {
+        return true;
+    }
+
     /** The reader has met a table of an edition that this peer lacks, and is to be stepped again when that comes. */
     default void noteGuess() {}
 

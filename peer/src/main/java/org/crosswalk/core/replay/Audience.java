@@ -81,6 +81,9 @@ public final class Audience {
             if (slots.add(Slots.of(rows, access, values)) && access.rel().isBindings()) {
                 addBearersOf(values.getFirst());
             }
+            if (access.endsWithAConstant(values)) {
+                slots.add(Slots.ofConstants(access, values.getFirst()));
+            }
             if (!rows.batch.hasNone(LISTED_BY_SPELLING)) {
                 slots.add(rows.entryOf(access, values).hash());
             }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.State;
+import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -16,8 +17,42 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds rows by a prefix of their key or by an index. An index may list every row that has ever had a value, so callers test what they find. */
 final class Indexes {
-    /** A row, and how it spells the values of its entry: see {@link SpelledEntries}. */
-    private record Listed(Key id, int spelling) {}
+    /**
+     * A row, and how it spells the values of its entry: see {@link SpelledEntries}.
+     *
+     * @param last its second value if the index {@link Access#hasConstants}, and else NULL
+     */
+    private record Listed(Key id, int spelling, Value last) {
+        Listed(Key id) {
+            this(id, SpelledEntries.USUAL, Value.NULL);
+        }
+    }
+
+    /** All that an index with constants has ever had under the spellings of a first value. */
+    static final class Group {
+        private final Access index;
+        private final Value usual;
+        private final @Nullable List<Listed> few;
+
+        private Group(Access index, Value usual, @Nullable List<Listed> few) {
+            this.index = index;
+            this.usual = usual;
+            this.few = few;
+        }
+
+        boolean isOf(Access other, Value first) {
+            return index == other && usual.equals(Unknown.usual(first));
+        }
+
+        boolean mayHave(Value constant) {
+            for (int i = 0; few != null && i < few.size(); i++) {
+                if (few.get(i).last.equals(constant)) {
+                    return true;
+                }
+            }
+            return few == null;
+        }
+    }
 
     /** The most rows of an entry that is remembered. */
     private static final int SMALL = 16;
@@ -26,7 +61,7 @@ final class Indexes {
     private final RowCache cache;
     private final Batch batch;
     private final int mostFound;
-    /** By the {@link #entryOf} some values. */
+    /** By the {@link #headOf} some values. */
     private final LinkedHashMap<Key, List<Listed>> found = new LinkedHashMap<>(1024, 0.75f, true);
 
     private final Encoder scratch = new Encoder();
@@ -45,6 +80,15 @@ final class Indexes {
         }
         scratch.clear().octet(Space.INDEX.code).number(access.rel().index).number(access.number());
         return new Key(SpelledEntries.writeUsual(scratch, values).toBytes());
+    }
+
+    /** What is scanned and remembered as one. That is an entry, but for an index with constants all that have the same first value. */
+    private Key headOf(Access access, List<Value> values) {
+        return entryOf(access, access.hasConstants() ? List.of(values.getFirst()) : values);
+    }
+
+    Group groupOf(Access index, Value first) {
+        return new Group(index, Unknown.usual(first), rows.isEmpty(index) ? List.of() : ifFew(index, List.of(first)));
     }
 
     /** Short entries that were read whole are remembered. */
@@ -83,18 +127,18 @@ final class Indexes {
         });
         if (isWhole && listed.size() <= SMALL) {
             List<Listed> ids = new ArrayList<>(listed.size());
-            listed.forEach(row -> ids.add(new Listed(row.id, SpelledEntries.USUAL)));
+            listed.forEach(row -> ids.add(new Listed(row.id)));
             found.put(prefix, ids);
         }
         return listed;
     }
 
     private List<Key> inIndex(Access index, List<Value> values, boolean isWhole, @Nullable Key after, int limit) {
-        Key entry = entryOf(index, values);
         int spelling = SpelledEntries.of(values);
-        if (isWhole && ifFew(entry) instanceof List<Listed> few) {
-            return idsOf(few, spelling);
+        if (isWhole && ifFew(index, values) instanceof List<Listed> few) {
+            return idsOf(few, spelling, index.hasConstants() ? values.getLast() : Value.NULL);
         }
+        Key entry = entryOf(index, values);
         int end = entry.bytes().length;
         Encoder prefix = new Encoder().raw(entry.bytes()).octet(spelling);
         Encoder first = after == null
@@ -106,29 +150,30 @@ final class Indexes {
         return ids;
     }
 
-    /** The rows of all spellings of an index's entry, or null if they are too many to remember. */
-    private @Nullable List<Listed> ifFew(Key entry) {
-        if (found.get(entry) instanceof List<Listed> known) {
+    /** The rows under the head of these values, or null if they are too many to remember. */
+    private @Nullable List<Listed> ifFew(Access index, List<Value> values) {
+        Key head = headOf(index, values);
+        if (found.get(head) instanceof List<Listed> known) {
             return known;
         }
-        int end = entry.bytes().length;
         List<Listed> all = new ArrayList<>(1);
-        batch.scan(
-                entry.bytes(),
-                entry.bytes(),
-                (key, _) ->
-                        all.add(new Listed(SpelledEntries.rowIn(key, end), key[end] & 0xff)) && all.size() <= SMALL);
+        batch.scan(head.bytes(), head.bytes(), (key, _) -> {
+            Decoder in = new Decoder(key, head.bytes().length);
+            Value last = index.hasConstants() ? in.value() : Value.NULL;
+            all.add(new Listed(SpelledEntries.rowIn(key, in.position()), in.octet(), last));
+            return all.size() <= SMALL;
+        });
         if (all.size() > SMALL) {
             return null;
         }
-        found.put(entry, all);
+        found.put(head, all);
         return all;
     }
 
-    private static List<Key> idsOf(List<Listed> listed, int spelling) {
+    private static List<Key> idsOf(List<Listed> listed, int spelling, Value last) {
         List<Key> ids = new ArrayList<>(0);
         for (int i = 0; i < listed.size(); i++) {
-            if (listed.get(i).spelling == spelling) {
+            if (listed.get(i).spelling == spelling && listed.get(i).last.equals(last)) {
                 ids.add(listed.get(i).id);
             }
         }
@@ -149,7 +194,7 @@ final class Indexes {
         }
         List<Listed> ids = new ArrayList<>(4);
         batch.scan(entry.bytes(), entry.bytes(), (key, record) -> {
-            ids.add(new Listed(new Key(key), SpelledEntries.USUAL));
+            ids.add(new Listed(new Key(key)));
             if (isFor(reader, prefix, entry, key)) {
                 listed.add(rows.get(ids.getLast().id, record));
             }
@@ -172,19 +217,19 @@ final class Indexes {
         }
         Key prefix = entryOf(access, values);
         if (found.get(prefix) instanceof List<Listed> known) {
-            return idsOf(known, SpelledEntries.USUAL);
+            return idsOf(known, SpelledEntries.USUAL, Value.NULL);
         }
         List<Listed> all = new ArrayList<>(4);
-        batch.scan(prefix.bytes(), prefix.bytes(), (key, _) -> all.add(new Listed(new Key(key), SpelledEntries.USUAL)));
+        batch.scan(prefix.bytes(), prefix.bytes(), (key, _) -> all.add(new Listed(new Key(key))));
         if (all.size() <= SMALL) {
             found.put(prefix, all);
         }
-        return idsOf(all, SpelledEntries.USUAL);
+        return idsOf(all, SpelledEntries.USUAL, Value.NULL);
     }
 
     void add(Row row, Access access, List<Value> values) {
         Key entry = entryOf(access, values);
-        found.remove(entry);
+        found.remove(access.hasConstants() ? headOf(access, values) : entry);
         if (access.number() < 0) {
             batch.put(row.id.bytes(), Rows.BLANK);
         } else {
@@ -224,7 +269,7 @@ final class Indexes {
     private void relist(Row row, Access access, State was) {
         for (List<Value> values : access.entries(row.key, was)) {
             Key entry = entryOf(access, values);
-            found.remove(entry);
+            found.remove(access.hasConstants() ? headOf(access, values) : entry);
             batch.delete(recordOf(row, entry, values));
         }
         for (List<Value> values : access.entries(row.key, row.state())) {

@@ -15,6 +15,7 @@ final class Slots {
 
     private static final long BINDINGS = 0x62696e64;
     private static final long ITEMS = 0x6974656d;
+    private static final long CONSTANTS = 0x636f6e73;
 
     private Slots() {}
 
@@ -43,6 +44,11 @@ final class Slots {
             slot = mix(slot, values.get(i));
         }
         return slot;
+    }
+
+    /** Of the items that an index has under this value and any of its constants. */
+    static long ofConstants(Access index, Value first) {
+        return mix(CONSTANTS + ((long) index.rel().index << 48) + ((long) index.number() << 32), first);
     }
 
     static long of(Rows rows, Row item) {

@@ -55,6 +55,10 @@ public final class Decoder {
         return position < bytes.length;
     }
 
+    public int position() {
+        return position;
+    }
+
     public int octet() {
         return bytes[position++] & 0xff;
     }
