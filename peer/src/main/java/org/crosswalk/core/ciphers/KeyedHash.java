@@ -13,7 +13,12 @@ public final class KeyedHash {
     private final Mac mac;
 
     public KeyedHash(byte[] masterKey, String use) {
-        mac = newMac(deriveKey(masterKey, use));
+        this(deriveKey(masterKey, use));
+    }
+
+    /** Under this very key, as the releases up to format 9 named placeholders. */
+    public KeyedHash(byte[] key) {
+        mac = newMac(key);
     }
 
     /** 32 bytes that tell nothing of the master key, or of the key of another use. */

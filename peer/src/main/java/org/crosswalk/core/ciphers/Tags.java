@@ -4,40 +4,43 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
-import org.jspecify.annotations.Nullable;
 
 /** The hashes of values that leave a peer in their place. */
 public final class Tags {
     /** 128 bits, on which all peers agree. */
     public record Name(long high, long low) {}
 
-    private record Known(byte[] parts, Name name) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Parts(byte[] bytes) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Parts parts && Arrays.equals(bytes, parts.bytes);
+        }
 
-    private static final int MOST_KNOWN = 256;
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(bytes);
+        }
+    }
 
-    private final KeyedHash shared;
+    private final RecentHashes<Parts, Name> shared;
     private final HashFunction own;
-    /** A speaker is stepped several times in a row, and an HMAC takes two microseconds with the first compiler. */
-    private final @Nullable Known[] known = new Known[MOST_KNOWN];
 
     public Tags(byte[] networkKey, byte[] peerKey) {
-        shared = new KeyedHash(networkKey, "tags");
+        KeyedHash hmac = new KeyedHash(networkKey, "tags");
+        shared = new RecentHashes<>(parts -> {
+            Decoder hash = new Decoder(hmac.of(parts.bytes));
+            return new Name(hash.fixed64(), hash.fixed64());
+        });
         ByteBuffer key = ByteBuffer.wrap(KeyedHash.deriveKey(peerKey, "own tags"));
         own = Hashing.sipHash24(key.getLong(), key.getLong());
     }
 
     /** Under the network's key. So any peer can test a guess of the parts, and learns no more. */
     public Name shared(Encoder parts) {
-        byte[] bytes = parts.toBytes();
-        int slot = Math.floorMod(Arrays.hashCode(bytes), MOST_KNOWN);
-        if (known[slot] instanceof Known recent && Arrays.equals(recent.parts, bytes)) {
-            return recent.name;
-        }
-        ByteBuffer hash = ByteBuffer.wrap(shared.of(bytes));
-        Name name = new Name(hash.getLong(), hash.getLong());
-        known[slot] = new Known(bytes, name);
-        return name;
+        return shared.of(new Parts(parts.toBytes()));
     }
 
     /** Under this peer's key, for what no other peer has to compute. They can tell only which are equal. */

@@ -3,6 +3,7 @@ package org.crosswalk.core.meaning;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
+import org.crosswalk.core.ciphers.RecentHashes;
 import org.crosswalk.core.ciphers.SivCipher;
 import org.crosswalk.core.ciphers.Tags;
 import org.crosswalk.core.store.Batch;
@@ -21,11 +22,14 @@ public final class HomeKeyCipher {
 
     private static final int SEALED_WIDTH = 3;
 
-    private final Tags tags;
     private final SivCipher own;
+    private final RecentHashes<List<Value>, Value> tags;
+    /** All children of a parent seal its key. */
+    private final RecentHashes<List<Value>, List<Value>> sealed = new RecentHashes<>(this::encrypt);
 
-    HomeKeyCipher(Tags tags, byte[] peerKey) {
-        this.tags = tags;
+    HomeKeyCipher(Tags all, byte[] peerKey) {
+        tags = new RecentHashes<>(
+                key -> new Value.Int(all.shared(new Encoder().tuple(key)).high() >> UNUSED_TAG_BITS));
         own = new SivCipher(peerKey, "keys of homes");
     }
 
@@ -38,6 +42,10 @@ public final class HomeKeyCipher {
 
     /** For a key of this peer's, which only this peer can open. */
     List<Value> close(List<Value> key) {
+        return sealed.of(List.copyOf(key));
+    }
+
+    private List<Value> encrypt(List<Value> key) {
         byte[] encrypted = own.encrypt(Batch.NOTHING, new Encoder().tuple(key).toBytes());
         return List.of(
                 Value.NULL,
@@ -113,6 +121,6 @@ public final class HomeKeyCipher {
     }
 
     private Value tag(List<Value> key) {
-        return new Value.Int(tags.shared(new Encoder().tuple(key)).high() >> UNUSED_TAG_BITS);
+        return tags.of(List.copyOf(key));
     }
 }

@@ -1,11 +1,8 @@
 package org.crosswalk.core.oldnames;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.crosswalk.core.ciphers.KeyedHash;
+import org.crosswalk.core.ciphers.RecentHashes;
 import org.crosswalk.core.store.Decoder;
 import org.crosswalk.core.store.Encoder;
 import org.crosswalk.model.value.Value;
@@ -29,25 +26,31 @@ final class Hasher {
     }
 
     private static final long BY_ONE_REAL_VALUE = 4;
-    private static final int MOST_RECENT = 1_000;
 
-    private final HashFunction hmac;
+    private record Question(long role, List<Value> arguments) {}
 
     /** The heads of a match mostly ask for the same few names. */
-    private final Map<ByteBuffer, byte[]> recent = new HashMap<>();
+    private final RecentHashes<Question, Value.Placeholder> hashes;
 
     Hasher(byte[] networkKey) {
-        hmac = Hashing.hmacSha256(networkKey);
+        KeyedHash hmac = new KeyedHash(networkKey);
+        hashes = new RecentHashes<>(question -> {
+            Decoder hash = new Decoder(hmac.of(new Encoder()
+                    .fixed64(question.role)
+                    .tuple(question.arguments)
+                    .toBytes()));
+            return new Value.Placeholder(hash.fixed64(), hash.fixed64());
+        });
     }
 
     /** An id that is named by one real value has the same lower half in every role. */
     Value.Placeholder name(Sort sort, long role, List<Value> arguments) {
         if (sort == Sort.NAMED && arguments.size() == 1 && arguments.getFirst().isReal()) {
-            Decoder hash = hash(0, arguments);
-            return sorted(sort, hash.fixed64() ^ role, hash.fixed64() | BY_ONE_REAL_VALUE);
+            Value.Placeholder hash = hash(0, arguments);
+            return sorted(sort, hash.high() ^ role, hash.low() | BY_ONE_REAL_VALUE);
         }
-        Decoder hash = hash(role, arguments);
-        return sorted(sort, hash.fixed64(), hash.fixed64() & ~BY_ONE_REAL_VALUE);
+        Value.Placeholder hash = hash(role, arguments);
+        return sorted(sort, hash.high(), hash.low() & ~BY_ONE_REAL_VALUE);
     }
 
     /** The upper half names the real value at the root of a chain of inventions, and so stays the same round a cycle. */
@@ -57,13 +60,8 @@ final class Hasher {
         return sorted(Sort.LINKED, root.high(), role);
     }
 
-    private Decoder hash(long role, List<Value> arguments) {
-        if (recent.size() > MOST_RECENT) {
-            recent.clear();
-        }
-        byte[] bytes = new Encoder().fixed64(role).tuple(arguments).toBytes();
-        return new Decoder(recent.computeIfAbsent(
-                ByteBuffer.wrap(bytes), _ -> hmac.hashBytes(bytes).asBytes()));
+    private Value.Placeholder hash(long role, List<Value> arguments) {
+        return hashes.of(new Question(role, List.copyOf(arguments)));
     }
 
     static boolean isBindable(Value value) {
