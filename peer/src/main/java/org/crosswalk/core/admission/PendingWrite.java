@@ -3,6 +3,7 @@ package org.crosswalk.core.admission;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -100,6 +101,14 @@ public final class PendingWrite {
     /** About how many rows it writes, of which wide ones count as several. */
     public int weight() {
         return weight;
+    }
+
+    public static long weightOf(Collection<PendingWrite> writes) {
+        long sum = 0;
+        for (PendingWrite write : writes) {
+            sum += write.weight;
+        }
+        return sum;
     }
 
     public void addWeight(int more) {

@@ -193,12 +193,12 @@ public record Message(
             }
         }
         for (Change change : changes) {
-            stamps.add(change.tau.txn());
-            stamps.add(change.body.root());
-            stamps.add((change.body.birth().isSome() ? change.body.birth() : change.body.member()).txn());
+            name(change.tau.txn(), stamps);
+            name(change.body.root(), stamps);
+            name((change.body.birth().isSome() ? change.body.birth() : change.body.member()).txn(), stamps);
             for (Cell first : change.body.cells()) {
                 for (Cell cell = first; cell != null; cell = cell.next()) {
-                    stamps.add(cell.author().isAgeless() ? change.body.member().txn() : cell.author());
+                    name(cell.author().isAgeless() ? change.body.member().txn() : cell.author(), stamps);
                 }
             }
         }
@@ -209,6 +209,13 @@ public record Message(
             stamps.addAll(ofOthers);
         }
         return stamps;
+    }
+
+    /** Most are the wave's own, which comes first. */
+    private void name(Tau stamp, Set<Tau> stamps) {
+        if (!stamp.equals(wave)) {
+            stamps.add(stamp);
+        }
     }
 
     private static boolean isNoTransaction(Tau stamp) {

@@ -137,7 +137,12 @@ public final class Life {
 
     /** The births by which other peers know it. */
     public Stamps entries() {
-        return statements.stream().map(support -> Stamps.of(birthOf(support))).reduce(Stamps.NONE, Stamps::with);
+        Stamps entries = Stamps.NONE;
+        for (Statement support : statements) {
+            Tau entry = birthOf(support);
+            entries = entries.has(entry) ? entries : entries.with(Stamps.of(entry));
+        }
+        return entries;
     }
 
     /** The same, with those that its supports only stand for. */
@@ -446,6 +451,9 @@ public final class Life {
     }
 
     private List<Cell> edits(boolean[] isRead) {
+        if (patches.isEmpty() && marks.isEmpty()) {
+            return List.of();
+        }
         List<Cell> cells = new ArrayList<>();
         for (int i = 0; i < patches.size(); i++) {
             for (int c = 0; c < isRead.length; c++) {
@@ -502,9 +510,17 @@ public final class Life {
     /** Whether somebody has updated it here, or corrected it anywhere. */
     boolean isEdited() {
         return !marks.isEmpty()
-                || Stream.concat(patches.stream(), statements.stream().map(Statement::claim))
-                        .flatMap(claim -> Arrays.stream(claim.cells()))
-                        .anyMatch(cell -> cell != null && cell.isCorrection());
+                || patches.stream().anyMatch(Life::corrects)
+                || statements.stream().anyMatch(support -> corrects(support.claim()));
+    }
+
+    private static boolean corrects(Claim claim) {
+        for (Cell cell : claim.cells()) {
+            if (cell != null && cell.isCorrection()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public Tau birth() {

@@ -133,10 +133,11 @@ final class Referents {
             for (Table.ForeignKey reference : rel.references) {
                 follow(new Image.Piece(speaker.key, child), reference, cells, notes);
             }
-            if (isKeptBack(new Image.Piece(speaker.key, child), cells, new HashSet<>())) {
-                Arrays.fill(cells, null);
-            }
             boolean follows = Arrays.stream(cells).anyMatch(Objects::nonNull);
+            if (follows && isKeptBack(new Image.Piece(speaker.key, child), cells, new HashSet<>())) {
+                Arrays.fill(cells, null);
+                follows = false;
+            }
             Arrays.setAll(cells, column -> cells[column] != null ? cells[column] : notes[column]);
             if (Arrays.stream(cells).anyMatch(Objects::nonNull)) {
                 speaker.give(new Given(
@@ -230,7 +231,7 @@ final class Referents {
         if (!mayFollow
                 || !(parent(
                                 reference,
-                                meant.size() == 0
+                                meant.size() == 0 || written.size() == 1
                                         ? written
                                         : written.stream()
                                                 .map(cell -> cell.referringTo(meant))
@@ -250,6 +251,9 @@ final class Referents {
 
     /** A column may name the parents of several foreign keys. A cascade names only that of its own, and has chosen none. */
     private static Stamps commonParent(List<Cell> reference) {
+        if (reference.size() == 1) {
+            return reference.getFirst().parent();
+        }
         List<Cell> chosen = State.minus(reference, cell -> cell.verb() == Cell.Verb.CASCADE);
         return (chosen.isEmpty() ? reference : chosen)
                 .stream()

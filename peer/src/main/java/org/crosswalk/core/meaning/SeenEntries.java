@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -20,10 +19,31 @@ import org.jspecify.annotations.Nullable;
 record SeenEntries(World world, Rel rel) {
     /** The entries that a merged life's corrections were made for. It is listed under them, so that their rows find it. */
     static Stamps namedIn(Life life) {
-        if (life.births.size() < 2 && !life.standsForOthers()) {
-            return Stamps.NONE;
+        return life.births.size() < 2 && !life.standsForOthers() ? Stamps.NONE : allNamedIn(life);
+    }
+
+    private static Stamps allNamedIn(Life life) {
+        Stamps named = Stamps.NONE;
+        for (Mark mark : life.marks) {
+            named = named.with(mark.cell().entries());
         }
-        return corrections(life).map(Cell::entries).reduce(Stamps.NONE, Stamps::with);
+        for (Claim patch : life.patches) {
+            named = named.with(namedIn(patch));
+        }
+        for (Statement support : life.statements) {
+            named = named.with(namedIn(support.claim()));
+        }
+        return named;
+    }
+
+    private static Stamps namedIn(Claim claim) {
+        Stamps named = Stamps.NONE;
+        for (Cell first : claim.cells()) {
+            for (Cell cell = first; cell != null; cell = cell.next()) {
+                named = named.with(cell.entries());
+            }
+        }
+        return named;
     }
 
     /** Whether a life has a correction for an entry that is no longer in it. */
@@ -39,25 +59,27 @@ record SeenEntries(World world, Rel rel) {
                 && !one.entries().equals(other.entries());
     }
 
-    private static Stream<Cell> corrections(Life life) {
-        return Stream.concat(
-                life.marks.stream().map(Mark::cell),
-                Stream.concat(life.patches.stream(), life.statements.stream().map(Statement::claim))
-                        .flatMap(claim -> Arrays.stream(claim.cells()))
-                        .flatMap(first -> Stream.iterate(first, Objects::nonNull, Cell::next)));
-    }
-
     /** Takes the corrections of other rows out of a row's parts, and adds its own from the rows that it has left. The first parts state it. */
     void sortOut(List<Image.Piece> parts, int stating) {
+        boolean isAnyShared = parts.stream()
+                .anyMatch(part -> part.life().births.size() > 1 || part.life().standsForOthers());
+        boolean hasMoved = false;
+        for (int p = 0; p < stating; p++) {
+            hasMoved |= parts.get(p).life().isMoved();
+        }
+        if (!isAnyShared && !hasMoved) {
+            return;
+        }
         Stamps own = parts.subList(0, stating).stream()
                 .map(part -> part.life().allEntries())
                 .reduce(Stamps.NONE, Stamps::with);
         List<Image.Piece> known = List.copyOf(parts);
-        if (known.stream()
-                .anyMatch(part -> part.life().births.size() > 1 || part.life().standsForOthers())) {
-            parts.replaceAll(part -> less(part, cell -> isAnothers(cell, part, own, known)));
+        if (isAnyShared) {
+            parts.replaceAll(part -> allNamedIn(part.life()).size() == 0
+                    ? part
+                    : less(part, cell -> isAnothers(cell, part, own, known)));
         }
-        if (known.subList(0, stating).stream().anyMatch(part -> part.life().isMoved())) {
+        if (hasMoved) {
             for (Tau entry : own.stream().toList()) {
                 addLeftBehind(entry, known, parts);
             }

@@ -60,21 +60,24 @@ public final class Stamps {
         return false;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     public Stamps with(Stamps others) {
-        if (hasAll(others)) {
+        if (this == others || hasAll(others)) {
             return this;
         } else if (others.hasAll(this)) {
             return others;
         }
-        Tau[] both = Arrays.copyOf(sorted, size() + others.size());
-        int size = size();
-        for (Tau stamp : others.sorted) {
-            if (!has(stamp)) {
-                both[size++] = stamp;
-            }
+        Tau[] both = new Tau[size() + others.size()];
+        int size = 0;
+        for (int mine = 0, theirs = 0; mine < size() || theirs < others.size(); ) {
+            int order = mine == size()
+                    ? 1
+                    : theirs == others.size() ? -1 : get(mine).compareTo(others.get(theirs));
+            both[size++] = order <= 0 ? get(mine) : others.get(theirs);
+            mine += order <= 0 ? 1 : 0;
+            theirs += order >= 0 ? 1 : 0;
         }
-        Arrays.sort(both, 0, size);
-        return new Stamps(Arrays.copyOf(both, size));
+        return new Stamps(size == both.length ? both : Arrays.copyOf(both, size));
     }
 
     Stamps only(Predicate<Tau> test) {

@@ -42,6 +42,8 @@ public final class Rule {
 
     public final List<Target> targets = new ArrayList<>();
     public final Set<Integer> bound = new HashSet<>();
+    /** The same by variable. */
+    private final boolean[] isBound;
     /** The atoms that a foreign key of another leads to. */
     public final boolean[] isImplied;
     /** The atom whose rows find the matches, and remember what those gave: one that decides as many others as any. */
@@ -84,6 +86,8 @@ public final class Rule {
             reaches.add(new HashSet<>(decided(Atoms.slots(atom)).keySet()));
             reaches.getLast().add(a);
         }
+        isBound = new boolean[mapping.variables().size()];
+        bound.forEach(slot -> isBound[slot] = true);
         mapping.head()
                 .forEach(atom -> targets.add(new Target(
                         this,
@@ -139,12 +143,22 @@ public final class Rule {
         return table.foreignKeys().stream().anyMatch(key -> key.columns().contains(column));
     }
 
+    /** Whether the body reads another row of that atom's table. */
+    public boolean hasATwin(int atom) {
+        for (int other = 0; other < tables.length; other++) {
+            if (other != atom && tables[other] == tables[atom]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public Stream<Integer> atoms() {
         return IntStream.range(0, body.size()).boxed();
     }
 
     public boolean isInvented(@Nullable Expression term) {
-        return term instanceof Variable(int slot) && !bound.contains(slot);
+        return term instanceof Variable(int slot) && !isBound[slot];
     }
 
     /** The head atom whose own column an invented variable is, as opposed to those that refer to it; or null. */

@@ -54,6 +54,9 @@ public final class Archive {
     /** A segment ends between two taus, and before any event that may yet meet its twin. The latest events stay in hand. */
     void putAway(Row row, Rows.Hiding hiding) {
         List<Event> events = row.events;
+        if (events.size() <= segment + segment / 2) {
+            return;
+        }
         boolean keepsPending = events.size() < SEGMENTS_IN_HAND * segment;
         Tau kept = hiding.keptFrom(row);
         int from = 0;

@@ -1,6 +1,5 @@
 package org.crosswalk.core.replay;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.crosswalk.core.meaning.Cell;
@@ -35,6 +34,8 @@ public final class Change {
     public final int head;
     /** What delivery knows of it: see {@link Given#subject}. For an own change it is the row's key. */
     public final Value[] key;
+
+    private final List<Value> subject;
     /** The key that it is addressed to. */
     public final List<Value> row;
 
@@ -65,7 +66,8 @@ public final class Change {
 
     Change(int head, List<Value> subject, List<Value> row, Tau tau, int source, int kind, Claim body, int count) {
         this.head = head;
-        this.key = subject.toArray(new Value[0]);
+        this.subject = subject;
+        key = subject.toArray(new Value[subject.size()]);
         this.row = row;
         this.tau = tau;
         txn = tau.txn();
@@ -235,7 +237,7 @@ public final class Change {
     }
 
     public Rel landing(Plan plan) {
-        return plan.landing(head, Arrays.asList(key));
+        return plan.landing(head, subject);
     }
 
     public Change at(Rel landing, int by, int ofEdit) {
@@ -257,17 +259,16 @@ public final class Change {
 
     /** What it comes to if these matches of a counted claim take the place of the other's. */
     public Change replacing(Change old) {
-        return new Change(head, Arrays.asList(key), row, tau, source, State.CHANGE, old.body.changeTo(body), 1)
-                .causedBy(edit);
+        return new Change(head, subject, row, tau, source, State.CHANGE, old.body.changeTo(body), 1).causedBy(edit);
     }
 
     /** For a check alone: the same with another body. */
     public Change saying(Claim other) {
-        return new Change(head, Arrays.asList(key), row, tau, source, kind, other, count).at(rel, feed, edit);
+        return new Change(head, subject, row, tau, source, kind, other, count).at(rel, feed, edit);
     }
 
     public Change counted(int other) {
-        Change change = new Change(head, Arrays.asList(key), row, tau, source, kind, body, other);
+        Change change = new Change(head, subject, row, tau, source, kind, body, other);
         change.start = start;
         return change.heldWith(txn).at(rel, feed, edit);
     }
@@ -275,7 +276,7 @@ public final class Change {
     public void write(Encoder out, Tau wave) {
         Packing packing = new Packing(tau.txn());
         int flags = (isAdopted ? ADOPTED : 0) | (start.isSome() ? HAS_START : 0);
-        packing.write(out.tau(tau, wave).octet(kind | flags).number(head), Arrays.asList(key));
+        packing.write(out.tau(tau, wave).octet(kind | flags).number(head), subject);
         packing.write(out, row);
         out.flag(source != 0);
         if (source != 0) {

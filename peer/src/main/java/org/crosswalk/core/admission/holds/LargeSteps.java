@@ -29,17 +29,14 @@ final class LargeSteps {
         this.limits = limits;
     }
 
-    private static long weight(Collection<PendingWrite> writes) {
-        return writes.stream().mapToLong(PendingWrite::weight).sum();
-    }
-
     private LargeStep begin() {
         return new LargeStep(checks, new PreparedStep(steps.newDraft()), 4 * limits.rowsPerSlice());
     }
 
     /** See {@link Holds#prepare}. */
     boolean prepare(Tau wave, List<PendingWrite> writes) {
-        if (!byWave.containsKey(wave) && (byWave.size() == MOST || weight(writes) < limits.rowsOfLargeWave())) {
+        if (!byWave.containsKey(wave)
+                && (byWave.size() == MOST || PendingWrite.weightOf(writes) < limits.rowsOfLargeWave())) {
             return false;
         }
         LargeStep step = byWave.computeIfAbsent(wave, _ -> begin());
@@ -57,7 +54,7 @@ final class LargeSteps {
 
     /** Whether these writes are large, or their step has been begun. */
     boolean concern(List<PendingWrite> writes) {
-        return weight(writes) >= limits.rowsOfLargeStep()
+        return PendingWrite.weightOf(writes) >= limits.rowsOfLargeStep()
                 || byWave.values().stream().anyMatch(step -> step.hasAnyOf(writes));
     }
 

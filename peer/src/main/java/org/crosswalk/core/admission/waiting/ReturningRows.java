@@ -56,8 +56,7 @@ record ReturningRows(Plan plan, Rows rows, Visibility visibility, StaleRows stal
     void addNeeds(OpenWave wave) {
         boolean isLate = wave.hasShown
                 || wave.writes.stream()
-                        .flatMap(write -> write.transactions().stream())
-                        .anyMatch(txn -> !txn.equals(wave.stamp));
+                        .anyMatch(write -> write.transactions().stream().anyMatch(txn -> !txn.equals(wave.stamp)));
         for (PendingWrite write : wave.writes) {
             if (write.staleRows().contains(RENUMBERED)) {
                 wave.stuckNeeds.addAll(staleRows.collect(write, row -> endsOfFormerCopies(row, wave.stamp)));
