@@ -1,12 +1,8 @@
 package org.crosswalk.core.meaning;
 
-import java.util.Arrays;
 import java.util.List;
-import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
-import org.crosswalk.model.network.Table;
-import org.crosswalk.model.value.Expression.Variable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +15,11 @@ record CompositeReference(Spot link, Stamps parent) {
     /** Null if the column is no such reference, or its cells have no parent in common. */
     static @Nullable CompositeReference of(Derivation derivation, Target.Formula formula, Spot operand) {
         Target target = derivation.target();
-        List<Spot> parts = parts(target, formula);
+        List<Spot> parts = formula.parts();
         for (Spot link :
                 parts.size() < 2 ? List.<Spot>of() : wayTo(target, operand).reversed()) {
             Stamps parent = parentIn(derivation, link);
-            for (Spot part : parts) {
+            for (Spot part : parent.size() == 0 ? List.<Spot>of() : parts) {
                 parent = parent.only(birth -> wayTo(target, part).stream()
                         .anyMatch(spot -> parentIn(derivation, spot).has(birth)));
             }
@@ -40,28 +36,6 @@ record CompositeReference(Spot link, Stamps parent) {
         return link.equals(operand)
                 ? all
                 : State.minus(all, spot -> target.choosers.get(spot.atom()).contains(link));
-    }
-
-    private static List<Spot> parts(Target target, Target.Formula formula) {
-        for (Table.ForeignKey key : target.atom.table().foreignKeys()) {
-            if (key.columns().size() > 1 && key.columns().contains(formula.column())) {
-                List<Target.Formula> columns = Arrays.stream(target.formulas)
-                        .filter(other -> other != null
-                                && key.columns().contains(other.column())
-                                && other.term() instanceof Variable)
-                        .toList();
-                return columns.size() < key.columns().size()
-                        ? List.of()
-                        : columns.stream()
-                                .flatMap(other -> other.operands().stream())
-                                .toList();
-            }
-        }
-        return formula.operands().size() > 1
-                        && target.rule.isInvented(formula.term())
-                        && Rule.isReference(target.atom.table(), formula.column())
-                ? formula.operands()
-                : List.of();
     }
 
     private static List<Spot> wayTo(Target target, Spot operand) {

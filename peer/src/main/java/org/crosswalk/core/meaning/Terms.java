@@ -3,7 +3,6 @@ package org.crosswalk.core.meaning;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -88,7 +87,9 @@ final class Terms {
             if (target.spots[slot] == null) {
                 inventions = inventions != null ? inventions : new Value[target.spots.length];
                 if (inventions[slot] == null) {
-                    inventions[slot] = rule.naming(slot).isEmpty() ? invent(slot) : name(slot);
+                    inventions[slot] = speaker.plan.namedId(rule, slot) instanceof NamedId named
+                            ? name(slot, named)
+                            : invent(slot);
                 }
                 return inventions[slot];
             } else if (derivation.input(target.spots[slot], instead).value() instanceof Value.Placeholder spelled) {
@@ -108,30 +109,22 @@ final class Terms {
     }
 
     /** An id with UNIQUE values is their code. If they may be NULL and the row is a copy, it stands for its source row instead. */
-    private Value name(int slot) {
-        Target owner = rule.targetOf(rule.holder(slot));
+    private Value name(int slot, NamedId named) {
+        Target owner = named.owner();
         Cell[] cells = new Cell[owner.formulas.length];
         List<Value> code = new ArrayList<>(1);
         boolean hasNull = false;
-        for (int column : rule.naming(slot)) {
+        for (int column : named.columns()) {
             cells[column] = Cell.bare(value(owner.atom, column, Map.of()), Tau.NONE, Route.EMPTY);
             code.add(Unknown.usual(cells[column].value()));
             hasNull |= cells[column].value() instanceof Value.Null;
         }
         Value id = !hasNull && !owner.standsForItsSource
-                ? Unknown.CODE.like(
-                        speaker.plan.oldNames.ofCode(
-                                rule.mapping.target(),
-                                speaker.plan.atlas.numbers.withFirstColumns(owner.table),
-                                rule.naming(slot),
-                                code),
-                        0)
+                ? Unknown.CODE.like(speaker.plan.oldNames.ofCode(named.role(), code), 0)
                 : oldName(slot, Stream.of(owner.anchor)) instanceof Value old
                         ? old
                         : Unknown.ID.of(speaker.plan.tags, identify(new Encoder().number(owner.table), owner.anchor));
-        if (rule.naming(slot).equals(speaker.plan.atlas.naming(owner.table))) {
-            List<Value> subject =
-                    Collections.nCopies(speaker.plan.head(owner.id).key.size(), Value.NULL);
+        if (named.subject() instanceof List<Value> subject) {
             names.add(new Given(
                     owner.peer, owner.id, List.of(id), subject, 0, 0, Claim.patch(Tau.NONE, Claim.NAME, cells)));
             // Where a code may be NULL, an earlier release gave each child a name of its own for the parent.

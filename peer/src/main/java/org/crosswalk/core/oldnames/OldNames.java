@@ -41,12 +41,20 @@ public final class OldNames {
 
     /** The id of the row that has these UNIQUE values. */
     public Value.Placeholder ofCode(String peer, Table table, List<Integer> columns, List<Value> values) {
-        long role = rolesOfCodes
+        return ofCode(roleOfCodes(peer, table, columns), values);
+    }
+
+    /** The same by a {@link #roleOfCodes}. */
+    public Value.Placeholder ofCode(long role, List<Value> values) {
+        return hasher.name(Hasher.Sort.NAMED, role, values);
+    }
+
+    public long roleOfCodes(String peer, Table table, List<Integer> columns) {
+        return rolesOfCodes
                 .computeIfAbsent(table, _ -> new HashMap<>(2))
                 .computeIfAbsent(
                         List.of(peer, columns),
                         _ -> new PeerTable(peer, table).role(table.key().getFirst(), columns));
-        return hasher.name(Hasher.Sort.NAMED, role, values);
     }
 
     /** A row may have been named by any of its UNIQUE rules, and by any table that shares its ids. */
