@@ -305,6 +305,7 @@ public final class Outboxes {
         if (entry.isOpen != isOpen && waiter != null) {
             entry.isOpen = isOpen;
             entry.link.openEntries += isOpen ? 1 : -1;
+            entry.link.lag.count(entry, waiter.isRootOf(self));
             count(waiter, isOpen ? 1 : -1, entry.weight);
         }
     }

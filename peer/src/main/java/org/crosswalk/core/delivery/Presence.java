@@ -18,7 +18,7 @@ import org.crosswalk.core.storage.Limits;
  * </pre>
  *
  * <p>A busy neighbour is never absent. Going on without one costs notices, and sets the origins free to commit more, so under overload it
- * would feed on itself.
+ * would feed on itself. {@link SlowNeighbours} says when single messages to one are stuck all the same.
  */
 final class Presence {
     private static final long DOWN_MS = 1_000;

@@ -32,6 +32,9 @@ final class Submissions {
     private final Deque<Submission> small = new ArrayDeque<>();
     private final Deque<Submission> large = new ArrayDeque<>();
 
+    /** Those that wait for a slow neighbour. The others pass them. */
+    private final Deque<Submission> heldBack = new ArrayDeque<>();
+
     /** Those that give very many rows other ids. The step of the first is drafted before it has a stamp, so nothing can outdate it. */
     private final Deque<Submission> rebinding = new ArrayDeque<>();
 
@@ -55,11 +58,19 @@ final class Submissions {
     }
 
     boolean isEmpty() {
-        return small.isEmpty() && large.isEmpty() && rebinding.isEmpty();
+        return small.isEmpty() && large.isEmpty() && rebinding.isEmpty() && heldBack.isEmpty();
     }
 
     boolean hasSmallDue(Core core) {
-        return !small.isEmpty() && hasRoom(core);
+        return (!small.isEmpty() || hasReleased(core)) && hasRoom(core);
+    }
+
+    private boolean hasReleased(Core core) {
+        return !heldBack.isEmpty() && !heldBack.stream().allMatch(next -> isHeldBack(core, next));
+    }
+
+    private static boolean isHeldBack(Core core, Submission submission) {
+        return core.delivery.slowNeighbours.holdsBack(submission.edits());
     }
 
     boolean isDue(Core core) {
@@ -85,6 +96,10 @@ final class Submissions {
     /** Commits a turn's worth, and sets the large ones aside. */
     void commitSmall(Core core, List<Ready.Answer> answers) {
         core.budget.renew();
+        if (hasReleased(core)) {
+            heldBack.reversed().forEach(small::addFirst);
+            heldBack.clear();
+        }
         int edits = 0;
         while (!small.isEmpty()
                 && (running == null || !running.isEnding())
@@ -92,6 +107,10 @@ final class Submissions {
                 && !core.budget.isSpent()
                 && edits < EDITS_PER_TURN) {
             Submission next = small.remove();
+            if (isHeldBack(core, next)) {
+                heldBack.add(next);
+                continue;
+            }
             try {
                 edits +=
                         commit(core, next, rebinding.isEmpty() ? Holds.Patience.FIRST : Holds.Patience.BEHIND, answers);

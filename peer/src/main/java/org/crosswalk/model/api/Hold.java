@@ -19,7 +19,7 @@ public record Hold(String transaction, String reason, String message, Table tabl
             case "type" -> origin + " corrects the value or deletes the row, or the column or the mapping is changed";
             case "forbidden" -> origin + " undoes it, or is given the right";
             case "row_held" -> "the earlier transaction that it waits for is shown";
-            default -> "the peer that it waits for is connected again, or is retired";
+            default -> "the peer that it waits for is connected again and has caught up, or is retired";
         };
     }
 }
