@@ -18,7 +18,11 @@ class PageTest {
     private static final int ORIGIN = 3;
 
     private static final class Copy implements Page.Observer {
-        final Page page = new Page(ORIGIN, false, new Batch(new MemoryStore()), this);
+        final Batch batch = new Batch(new MemoryStore());
+
+        /** Some of its stuck waves are only in the store. */
+        final Page page = new Page(ORIGIN, false, batch, new StuckWaves(batch, 3), this);
+
         long bytes;
 
         @Override

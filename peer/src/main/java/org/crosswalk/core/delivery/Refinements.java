@@ -1,5 +1,9 @@
 package org.crosswalk.core.delivery;
 
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Comparator;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -30,11 +34,23 @@ final class Refinements {
             link.say(Section.REFINE).tau(wave).fixed64(token).bytes(notices);
         }
 
-        private Encoder key(Kind kind) {
-            return prefix(wave)
-                    .flag(kind == Kind.SPREAD)
-                    .fixed64(token)
-                    .fixed64(kind == Kind.SPREAD ? Rel.hash(notices) : 0);
+        private Name name(Kind kind) {
+            return new Name(kind, token, kind == Kind.SPREAD ? Rel.hash(notices) : 0);
+        }
+
+        private int weight() {
+            return BYTES_FOR_AN_ANSWER + notices.length;
+        }
+    }
+
+    /** Tells the answers of one wave apart. */
+    private record Name(Kind kind, long token, long hash) {
+        static final Comparator<Name> ORDER = Comparator.comparing(Name::kind)
+                .thenComparing(Name::token, Long::compareUnsigned)
+                .thenComparing(Name::hash, Long::compareUnsigned);
+
+        Encoder key(Tau wave) {
+            return prefix(wave).flag(kind == Kind.SPREAD).fixed64(token).fixed64(hash);
         }
     }
 
@@ -45,7 +61,9 @@ final class Refinements {
         SPREAD
     }
 
-    private static final int MOST_RECENT_WAVES = 1_024;
+    private static final int MOST_RECENT_BYTES = 1 << 20;
+
+    private static final int BYTES_FOR_AN_ANSWER = 160;
 
     private record Group(int origin, Kind kind) {}
 
@@ -54,15 +72,18 @@ final class Refinements {
     /** They spare a read where there is nothing to find. */
     private final Multiset<Group> counts = HashMultiset.create();
 
-    private final Map<Integer, Tau> lastByOrigin = new HashMap<>();
+    /** All answers of some waves, in the order of their keys. Most are soon closed, and then cost no read at all. */
+    private final SequencedMap<Tau, SortedMap<Name, Refinement>> recent = new LinkedHashMap<>();
 
-    /** All keys of some waves. A backlog comes in order and is soon closed, and then costs no read at all. */
-    private final SequencedMap<Tau, Set<Key>> recentKeys = new LinkedHashMap<>();
+    private long recentBytes;
+
+    /** By origin: the waves after this one have no answers unless they are recent. */
+    private final Map<Integer, Tau> lastOnlyStored = new HashMap<>();
 
     Refinements(Batch batch) {
         this.batch = batch;
         batch.forEach(Space.REFINEMENT.key(), (key, _) -> counts.add(groupOf(key)));
-        forEachWave(wave -> lastByOrigin.put(wave.origin(), wave));
+        forEachWave(wave -> lastOnlyStored.put(wave.origin(), wave));
     }
 
     /** Once for each of its answers. */
@@ -72,21 +93,34 @@ final class Refinements {
 
     /** Returns whether it is new. */
     boolean add(Refinement answer, Kind kind) {
-        if (answer.wave.isAfter(lastByOrigin.getOrDefault(answer.wave.origin(), Tau.NONE))) {
-            lastByOrigin.put(answer.wave.origin(), answer.wave);
-            recentKeys.put(answer.wave, new LinkedHashSet<>(2));
-            if (recentKeys.size() > MOST_RECENT_WAVES) {
-                recentKeys.pollFirstEntry();
-            }
-        }
-        boolean isNew = recentKeys.get(answer.wave) instanceof Set<Key> keys
-                ? keys.add(new Key(answer.key(kind).toBytes()))
-                : batch.get(answer.key(kind)) == null;
+        Name name = answer.name(kind);
+        boolean isNew = mayBeOnlyStored(answer.wave) ? batch.get(name.key(answer.wave)) == null : addRecent(name, answer);
         if (isNew || kind == Kind.OWN) {
-            batch.put(answer.key(kind), new Encoder().fixed64(answer.token).bytes(answer.notices));
+            batch.put(name.key(answer.wave), new Encoder().fixed64(answer.token).bytes(answer.notices));
         }
         counts.add(new Group(answer.wave.origin(), kind), isNew ? 1 : 0);
+        while (recentBytes > MOST_RECENT_BYTES) {
+            Tau oldest = recent.firstEntry().getKey();
+            lastOnlyStored.merge(oldest.origin(), oldest, Tau::max);
+            removeRecent(oldest);
+        }
         return isNew;
+    }
+
+    private boolean mayBeOnlyStored(Tau wave) {
+        return lastOnlyStored.get(wave.origin()) instanceof Tau last && wave.isAtMost(last) && !recent.containsKey(wave);
+    }
+
+    private boolean addRecent(Name name, Refinement answer) {
+        Refinement old = recent.computeIfAbsent(answer.wave, _ -> new TreeMap<>(Name.ORDER)).put(name, answer);
+        recentBytes += answer.weight() - (old == null ? 0 : old.weight());
+        return old == null;
+    }
+
+    private Map<Name, Refinement> removeRecent(Tau wave) {
+        Map<Name, Refinement> answers = Objects.requireNonNullElse(recent.remove(wave), Map.of());
+        answers.values().forEach(answer -> recentBytes -= answer.weight());
+        return answers;
     }
 
     boolean hasAny(int origin) {
@@ -99,7 +133,13 @@ final class Refinements {
 
     List<Refinement> of(Tau wave, Kind kind) {
         List<Refinement> answers = new ArrayList<>(0);
-        if (has(wave.origin(), kind)) {
+        if (recent.get(wave) instanceof Map<Name, Refinement> all) {
+            all.forEach((name, answer) -> {
+                if (name.kind == kind) {
+                    answers.add(answer);
+                }
+            });
+        } else if (mayBeOnlyStored(wave) && has(wave.origin(), kind)) {
             batch.forEach(prefix(wave).flag(kind == Kind.SPREAD), (_, record) -> {
                 Decoder in = new Decoder(record);
                 answers.add(new Refinement(wave, in.fixed64(), in.bytes()));
@@ -133,13 +173,16 @@ final class Refinements {
     void drop(Tau wave) {
         if (hasAny(wave.origin())) {
             List<byte[]> keys = new ArrayList<>();
-            if (recentKeys.remove(wave) instanceof Set<Key> known) {
-                known.forEach(key -> keys.add(key.bytes()));
-            } else {
+            if (mayBeOnlyStored(wave)) {
                 batch.forEach(prefix(wave), (key, _) -> keys.add(key));
+            } else {
+                removeRecent(wave).keySet().forEach(name -> keys.add(name.key(wave).toBytes()));
             }
             keys.forEach(batch::delete);
             keys.forEach(key -> counts.remove(groupOf(key)));
+            if (!hasAny(wave.origin())) {
+                lastOnlyStored.remove(wave.origin());
+            }
         }
     }
 
