@@ -83,7 +83,8 @@ class SlowNeighbourTest {
     }
 
     @Test
-    @ExpectedToFail("a relay cannot know that the origin has other edits, and waits for a busy neighbour that has much to take")
+    @ExpectedToFail(
+            "a relay cannot know that the origin has other edits, and waits for a busy neighbour that has much to take")
     void anImportThatWaitsTwoHopsAwayDelaysNoOthers() {
         importAt(first);
         requireOthersInTime(first, () -> {});

@@ -3,11 +3,10 @@ package org.crosswalk.core.delivery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import org.crosswalk.core.delivery.Refinements.Refinement;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.store.Encoder;
@@ -99,7 +98,10 @@ final class Followers {
     private final List<Link> links;
     private final Refinements refinements;
     private final Map<Page, List<Follower>> byPage = new HashMap<>();
-    private final Set<Page> toTell = new LinkedHashSet<>();
+
+    /** The pages that have something to tell, and when each is looked at next. */
+    private final Map<Page, Long> toTell = new LinkedHashMap<>();
+
     private long noticeBytes;
     private long nextNoticesMs;
     private boolean isIdle = true;
@@ -122,7 +124,7 @@ final class Followers {
             }
         }
         followers.add(new Follower(link));
-        toTell.add(page);
+        changed(page);
         return followers.getLast();
     }
 
@@ -130,7 +132,7 @@ final class Followers {
         Follower follower = guest(link, page);
         if (follower.isGuest) {
             follower.isGuest = false;
-            toTell.add(page);
+            changed(page);
         }
         return follower;
     }
@@ -168,7 +170,7 @@ final class Followers {
     private void want(Follower follower, Page page, Tau stamp) {
         if (stamp.isAfter(follower.mark)) {
             follower.wants.add(stamp);
-            toTell.add(page);
+            changed(page);
         }
     }
 
@@ -187,7 +189,7 @@ final class Followers {
         Follower follower = follower(link, page);
         follower.urgent = isUrgent ? Tau.max(follower.urgent, upTo) : follower.urgent;
         follower.asked = Tau.max(follower.asked, upTo);
-        toTell.add(page);
+        changed(page);
     }
 
     void allow(Link laptop, Page page, Tau upTo) {
@@ -211,7 +213,7 @@ final class Followers {
     }
 
     void changed(Page page) {
-        toTell.add(page);
+        toTell.put(page, Long.MIN_VALUE);
     }
 
     void grown(long bytes) {
@@ -247,7 +249,7 @@ final class Followers {
             } else {
                 follower.answersSinceMs = Math.min(follower.answersSinceMs, canWait ? nowMs : Long.MIN_VALUE);
                 follower.answersFrom = Tau.min(follower.answersFrom, answer.wave());
-                toTell.add(page);
+                changed(page);
             }
         }
     }
@@ -290,16 +292,24 @@ final class Followers {
         long patienceMs = crowding.isBusy() ? crowding.shortPatienceMs() : 0;
         long wakeAtMs = Long.MAX_VALUE;
         boolean tellsNotices = nowMs >= nextNoticesMs;
-        for (Iterator<Page> pages = toTell.iterator(); pages.hasNext(); ) {
-            Page page = pages.next();
-            boolean isTold = true;
-            for (Follower follower : of(page)) {
-                long againAtMs = tell(page, follower, nowMs, tellsNotices, patienceMs);
-                againAtMs = Math.min(againAtMs, tellMissedAnswers(page, follower, nowMs));
-                isTold &= againAtMs == Long.MAX_VALUE && !follower.isPutOff() && !follower.awaitsRoom(page);
-                wakeAtMs = Math.min(wakeAtMs, againAtMs);
+        for (Iterator<Map.Entry<Page, Long>> pages = toTell.entrySet().iterator(); pages.hasNext(); ) {
+            Map.Entry<Page, Long> next = pages.next();
+            if (nowMs < next.getValue()) {
+                wakeAtMs = Math.min(wakeAtMs, next.getValue());
+                continue;
             }
-            if (isTold) {
+            Page page = next.getKey();
+            long againAtMs = Long.MAX_VALUE;
+            boolean awaitsALink = false;
+            for (Follower follower : of(page)) {
+                againAtMs = Math.min(againAtMs, tell(page, follower, nowMs, tellsNotices, patienceMs));
+                againAtMs = Math.min(againAtMs, tellMissedAnswers(page, follower, nowMs));
+                awaitsALink |= follower.isPutOff() || follower.awaitsRoom(page);
+            }
+            wakeAtMs = Math.min(wakeAtMs, againAtMs);
+            if (awaitsALink || againAtMs < Long.MAX_VALUE) {
+                next.setValue(awaitsALink ? Long.MIN_VALUE : againAtMs);
+            } else {
                 pages.remove();
             }
         }

@@ -1,22 +1,19 @@
 package org.crosswalk.core.delivery;
 
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Comparator;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.crosswalk.core.meaning.Rel;
-import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.core.store.Decoder;
@@ -94,7 +91,8 @@ final class Refinements {
     /** Returns whether it is new. */
     boolean add(Refinement answer, Kind kind) {
         Name name = answer.name(kind);
-        boolean isNew = mayBeOnlyStored(answer.wave) ? batch.get(name.key(answer.wave)) == null : addRecent(name, answer);
+        boolean isNew =
+                mayBeOnlyStored(answer.wave) ? batch.get(name.key(answer.wave)) == null : addRecent(name, answer);
         if (isNew || kind == Kind.OWN) {
             batch.put(name.key(answer.wave), new Encoder().fixed64(answer.token).bytes(answer.notices));
         }
@@ -108,11 +106,14 @@ final class Refinements {
     }
 
     private boolean mayBeOnlyStored(Tau wave) {
-        return lastOnlyStored.get(wave.origin()) instanceof Tau last && wave.isAtMost(last) && !recent.containsKey(wave);
+        return lastOnlyStored.get(wave.origin()) instanceof Tau last
+                && wave.isAtMost(last)
+                && !recent.containsKey(wave);
     }
 
     private boolean addRecent(Name name, Refinement answer) {
-        Refinement old = recent.computeIfAbsent(answer.wave, _ -> new TreeMap<>(Name.ORDER)).put(name, answer);
+        Refinement old = recent.computeIfAbsent(answer.wave, _ -> new TreeMap<>(Name.ORDER))
+                .put(name, answer);
         recentBytes += answer.weight() - (old == null ? 0 : old.weight());
         return old == null;
     }
@@ -176,7 +177,9 @@ final class Refinements {
             if (mayBeOnlyStored(wave)) {
                 batch.forEach(prefix(wave), (key, _) -> keys.add(key));
             } else {
-                removeRecent(wave).keySet().forEach(name -> keys.add(name.key(wave).toBytes()));
+                removeRecent(wave)
+                        .keySet()
+                        .forEach(name -> keys.add(name.key(wave).toBytes()));
             }
             keys.forEach(batch::delete);
             keys.forEach(key -> counts.remove(groupOf(key)));

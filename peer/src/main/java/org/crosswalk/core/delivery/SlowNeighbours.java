@@ -57,7 +57,9 @@ public final class SlowNeighbours {
             return Math.max(lag.sinceMs(), ownLoad.awakeSinceMs()) + PATIENCE_MS;
         }
         boolean isCheap = lag.peakWeight() <= FEW_CHANGES && pages.noticeBytes() <= MOST_NOTICE_BYTES;
-        return isCheap && lag.sinceMs() < Long.MAX_VALUE ? Math.max(lag.sinceMs(), ownLoad.busyAtMs()) + PATIENCE_MS : Long.MAX_VALUE;
+        return isCheap && lag.sinceMs() < Long.MAX_VALUE
+                ? Math.max(lag.sinceMs(), ownLoad.busyAtMs()) + PATIENCE_MS
+                : Long.MAX_VALUE;
     }
 
     /** Once a turn. Returns whether something has become stuck. */
