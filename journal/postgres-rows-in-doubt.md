@@ -15,6 +15,9 @@ The price is that a newcomer who has all the texts and dates of the row whose nu
 A tester broke both rules within ten minutes. A table that was loaded with a sequence of its own gave a newcomer the same id, so the sequence must be the old one, and not restarted.
 Two students differed only in their national ids. So wide integers and `UNIQUE` values tell too, any value does if the number is the only text, and a value that one row alone had must not turn up under another name.
 
+That price was still too high: two students can share a name or a faculty and differ only in a year of birth, and 518cc288 had stopped for that. So any value now tells in a table that may be of people: one whose name has a text, to which another refers, or that has texts and no reference.
+The first rule is left for the numbered exams for which it was made. Counting a text as evidence only if no other row has it was considered, and dropped: in a small table every text is such a one. A reload that changes students' credits waits again, for `--pair-by-names`.
+
 ## Holding only the rest
 
 Only the option in bold was built.

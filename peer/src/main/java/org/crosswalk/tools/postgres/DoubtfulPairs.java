@@ -94,7 +94,7 @@ final class DoubtfulPairs {
     private @Nullable SetMultimap<RowKey, String> ownTransactions;
     private final RowsInDoubt inDoubt;
 
-    /** Those of the rest that may tell one person from another. A grade or a number of credits does not, but a national id does. */
+    /** Those of the rest that may tell one row from another. */
     private final List<Integer> telling;
 
     /** @param pairs see {@link Pairing#pairs} */
@@ -139,12 +139,20 @@ final class DoubtfulPairs {
         mayHaveLostRows = lacksTheLog || certainty.followsKeys();
     }
 
-    /** Of a student who has a number and no name, any other value may be all that says who she is. */
+    /** Whether its rows may be people or courses. Other rows are only numbered, and are no more than their grades or belong to a parent, as exams do. */
+    private boolean mayBeOfPeople() {
+        Table table = shared.table();
+        return name.stream().anyMatch(i -> table.columns().get(i).type().kind() == Type.Kind.TEXT)
+                || (!texts.isEmpty() && table.foreignKeys().isEmpty())
+                || outbox.installation().tables().values().stream()
+                        .flatMap(child -> child.table().foreignKeys().stream())
+                        .anyMatch(reference -> reference.parent().equals(table.name()));
+    }
+
+    /** A year of birth may be all that tells two students apart. A grade does not make an exam another. */
     private boolean mayTell(int column) {
         Table table = shared.table();
-        boolean hasOnlyANumber = texts.isEmpty()
-                && name.stream().anyMatch(i -> table.columns().get(i).type().kind() == Type.Kind.TEXT);
-        return hasOnlyANumber
+        return mayBeOfPeople()
                 || texts.contains(column)
                 || table.columns().get(column).type().kind() == Type.Kind.DATE
                 || WIDE_INTEGERS.matcher(shared.columns().get(column).type()).matches()

@@ -270,9 +270,15 @@ class AttachedWithoutTheLogTest extends WithLikeCampuses {
     }
 
     @Test
-    void anotherNumberOfCreditsIsNoSignOfANewcomer() throws Exception {
+    void aSmallNumberMayBeAllThatTellsANewcomerFromHer() throws Exception {
         attachAfter("TRUNCATE # CASCADE; INSERT INTO # (number, name, weight) VALUES ('S1', 'Ann', 30)");
 
+        awaitDoubt(OTHER_VALUES);
+        assertThat(registry.rows("south", "SELECT name FROM guest WHERE weight = 30"))
+                .isEmpty();
+        stopAttach("north");
+        consents.add(Consent.PAIR_BY_NAMES);
+        attach("north");
         awaitAtBoth("SELECT name, by_south FROM guest WHERE weight = 30", "Ann|remark");
     }
 
