@@ -1,12 +1,15 @@
 package org.crosswalk.core.meaning;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.crosswalk.core.program.Rule;
+import org.crosswalk.core.program.SameRow;
 import org.crosswalk.core.program.Target;
 import org.crosswalk.model.network.Mapping;
 import org.crosswalk.model.network.Table;
@@ -86,7 +89,7 @@ final class TableSetup {
 
     /** Beside a head that states the row, each other mapping may name one as a parent. That is the same row, or is gathered. */
     private boolean giveOneRow(List<Mapping> mappings, Rel rel) {
-        int stating = 0;
+        List<Map.Entry<Mapping, Mapping.Atom>> stating = new ArrayList<>();
         int naming = 0;
         for (Mapping mapping : mappings) {
             List<Mapping.Atom> heads = mapping.head().stream()
@@ -95,10 +98,18 @@ final class TableSetup {
             if (heads.size() == 1 && onlyNames(mapping, heads.getFirst(), rel)) {
                 naming++;
             } else {
-                stating += heads.size();
+                heads.forEach(head -> stating.add(Map.entry(mapping, head)));
             }
         }
-        return stating == 1 || stating + naming <= 1;
+        return stating.isEmpty()
+                ? naming <= 1
+                : stating.stream()
+                        .skip(1)
+                        .allMatch(other -> SameRow.isGivenBy(
+                                stating.getFirst().getKey(),
+                                stating.getFirst().getValue(),
+                                other.getKey(),
+                                other.getValue()));
     }
 
     private boolean onlyNames(Mapping mapping, Mapping.Atom head, Rel rel) {

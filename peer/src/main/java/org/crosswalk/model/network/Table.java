@@ -52,6 +52,11 @@ public record Table(
         return storedAs == null ? this : storedAs;
     }
 
+    /** Whether a column is in the key or in a UNIQUE rule. */
+    public boolean identifies(int column) {
+        return key.contains(column) || uniques.stream().anyMatch(name -> name.contains(column));
+    }
+
     public int storedPosition(int column) {
         return storedAs == null ? column : storedAs.position(columns.get(column).name());
     }
