@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** For each stuck wave of all pages, where its notices are in its page's log. All are stored, and so many are also in the heap. */
 final class StuckWaves {
-    private static final int MOST_IN_HEAP = 16_384;
+    private static final int MOST_IN_HEAP = 8_192;
 
     /** An entry of a log, and the size of its record. */
     record Place(long version, int bytes) {}
