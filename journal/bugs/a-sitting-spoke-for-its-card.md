@@ -14,12 +14,15 @@
 | Copied with the whole card, it said that the other columns were empty, and was no part at the next peer | It leaves them out (`RowParts.lacks`) |
 | Its regrade was sorted out as one of another student's entry | `SeenEntries` leaves a part's values alone |
 | Deleted with its student, it cleared its column for good | The whole's delete says all (`RowsAsCells.goesWithItsWhole`) |
+| Beside an own card with an id it counted as another campus's student, so the card's delete only withdrew the id | The delete takes it (`RowColumns.hasOnlyParts`) |
+
+A new attempt number for a sitting whose home has a table for each is a delete and an insert. Only that home's neighbour knew so, and a campus beyond it sent a correction that could not land. It now asks the home's mappings (`RowColumns.isAConstantOf`).
 
 Two things passed for a part and were none: a first value that had come round to the card on which it was typed, and a correction that came with the whole card.
 
 Two further faults made rows flip until they were withheld. Two peers that both lacked a value each took the other's NULL for its source, and then left that out as an echo. And a move went home by the route of its new parent's name, if that parent was an own row, so its author took it for news.
 
-**A wrong first form.** Any NULL of an insert first gave way to the peer's own. That hid the age of an accepted NULL, and the next value in its cell never got home. The fuzzer's seed 184 showed it.
+**A wrong first form.** Any NULL of an insert first gave way to the peer's own. That hid the age of an accepted NULL, and the next value in its cell never got home. The fuzzer's seed 184 showed it. And a whole that had only got a new code first counted as deleted, so its deleted part stayed.
 
 **One story was no regression.** A card renumbers a student and clears her grade, and an empty sitting stays. It does so at 518cc288 too without the new number, as the rules say of a sitting that can be without its grade. That release only deleted it because the number was a takeover. A new number changes nothing else, so the scenario now expects the empty sitting.
 

@@ -9,6 +9,7 @@ import org.crosswalk.core.meaning.Cell;
 import org.crosswalk.core.meaning.Image;
 import org.crosswalk.core.meaning.Plan;
 import org.crosswalk.core.meaning.Rel;
+import org.crosswalk.core.meaning.RowColumns;
 import org.crosswalk.core.meaning.Tables;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.model.value.Tau;
@@ -30,6 +31,7 @@ record Deletion(Rows rows, Visibility visibility, Constraints constraints, Table
                     && !(draft.isDeleted && (draft.isRecognised || (draft.isDeletedByAction && row.isShared())))
                     && !id.isReal()
                     && !part.equals(row.own())
+                    && !(draft.isDeleted && RowColumns.hasOnlyParts(draft.rel, part.life()))
                     && !(draft.isDeleted
                             && (isPartedByAHiddenOne(id)
                                     || draft.released.contains(id)

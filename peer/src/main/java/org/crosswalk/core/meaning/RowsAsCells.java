@@ -46,7 +46,8 @@ final class RowsAsCells {
                             && derivation.tables().row(wholes, part.at(Rel.ints(reference.columns())))
                                     instanceof Image whole
                             && derivation.speaker().tables.current(whole) instanceof Image now
-                            && (now.life().isDeleted || now.life().isDead);
+                            && (now.life().isDeleted || now.life().isDead)
+                            && !derivation.speaker().tables.goesOnElsewhere(wholes, now.life());
                 });
     }
 
