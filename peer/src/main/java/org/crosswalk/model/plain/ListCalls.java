@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What stands in for the methods of {@code List} and {@code Stream} with these names. The receiver of a call is its first parameter here. */
+/** What stands in for the methods of {@code List} and {@code Stream} with these names, which make unmodifiable lists. The receiver of a call is its first parameter here. */
 public final class ListCalls {
     private ListCalls() {}
 
@@ -52,25 +52,5 @@ public final class ListCalls {
     public static Object[] copy(Object[] from, Object[] to) {
         System.arraycopy(from, 0, to, 0, Math.min(from.length, to.length));
         return to;
-    }
-
-    public static int size(List<?> list) {
-        return list instanceof PlainList<?> plain ? plain.size : list.size();
-    }
-
-    public static boolean isEmpty(List<?> list) {
-        return size(list) == 0;
-    }
-
-    public static Object get(List<?> list, int at) {
-        return list instanceof PlainList<?> plain && at >= 0 && at < plain.size ? plain.at(at) : list.get(at);
-    }
-
-    public static Object getFirst(List<?> list) {
-        return list instanceof PlainList<?> plain && plain.size > 0 ? plain.at(0) : list.getFirst();
-    }
-
-    public static Object getLast(List<?> list) {
-        return list instanceof PlainList<?> plain && plain.size > 0 ? plain.at(plain.size - 1) : list.getLast();
     }
 }

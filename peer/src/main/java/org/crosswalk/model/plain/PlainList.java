@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One class for growing and unmodifiable lists, so that {@link ListCalls} can bind a call by one test. The JDK has three. Most of our lists have one
+ * One class for growing and unmodifiable lists, so that each call of a list meets one class, and is bound. The JDK has three. Most of our lists have one
  * element or none, and those need no array. An unmodifiable one may be asked whether it has null.
  */
 @SuppressWarnings({"unchecked", "NullAway"}) // An element is whatever was put in, null too.
@@ -99,6 +99,16 @@ public final class PlainList<E> extends AbstractList<E> implements RandomAccess 
             throw new IndexOutOfBoundsException(at);
         }
         return at(at);
+    }
+
+    @Override
+    public E getFirst() {
+        return size > 0 ? at(0) : super.getFirst();
+    }
+
+    @Override
+    public E getLast() {
+        return size > 0 ? at(size - 1) : super.getLast();
     }
 
     /** For a position that it has. */

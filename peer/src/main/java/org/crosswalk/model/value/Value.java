@@ -16,7 +16,12 @@ public sealed interface Value extends Content {
 
     /** Neither NULL nor a placeholder. */
     default boolean isReal() {
-        return !(this instanceof Null || this instanceof Placeholder);
+        return isRealValue(this);
+    }
+
+    /** The build calls this in the other's place, since the first compiler cannot bind that. */
+    static boolean isRealValue(Value value) {
+        return !(value instanceof Null || value instanceof Placeholder);
     }
 
     // Values are compared all the time, and the generated methods are slow until the optimising compiler has had them.

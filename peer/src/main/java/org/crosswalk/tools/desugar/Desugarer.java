@@ -41,7 +41,7 @@ import org.crosswalk.model.plain.PlainList;
 /**
  * Copies a folder of classes, and gives each lambda, each switch on types, and each record's {@code equals} and {@code hashCode} a
  * plain class. The JVM's first compiler calls into the JVM for each capturing lambda, and through chains of method handles for the
- * others. All code also gets  {@link PlainCalls}, and the core {@link IndexedLoops} and {@link GrowingLists}. See
+ * others. All code also gets  {@link GrowingLists} and {@link PlainCalls}, and the core {@link IndexedLoops}. See
  * journal/optimising-a-crowd.md and journal/fifth-cost-of-a-row.md.
  */
 public final class Desugarer {
@@ -110,10 +110,11 @@ public final class Desugarer {
                 model, ClassTransform.transformingMethodBodies((code, element) -> copy(element, code, owner, host)));
         if (ONE_THREAD.matcher(owner.packageName()).matches()) {
             rewritten = with(rewritten, IndexedLoops::new);
-            rewritten = with(rewritten, GrowingLists::new);
+
             rewritten = with(rewritten, _ -> this::copyUnlessCastToAnInterface);
         }
         if (!owner.packageName().equals(PlainList.class.getPackageName())) {
+            rewritten = with(rewritten, GrowingLists::new);
             rewritten = with(rewritten, PlainCalls::new);
         }
         classes.put(owner, rewritten);

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.crosswalk.model.plain.ListCalls;
 import org.crosswalk.model.plain.ShortStream;
+import org.crosswalk.model.value.Value;
 
 /** Has {@link ListCalls} and {@link ShortStream} make the lists and streams, and copies arrays of objects without a call into the JVM. */
 final class PlainCalls implements CodeTransform {
@@ -37,6 +38,7 @@ final class PlainCalls implements CodeTransform {
                     method -> ClassDesc.of(method.getDeclaringClass().getName())));
 
     private static final ClassDesc LISTS = ClassDesc.of(ListCalls.class.getName());
+    private static final ClassDesc VALUE = ClassDesc.of(Value.class.getName());
     private static final ClassDesc OBJECTS = CD_Object.arrayType();
     private static final MethodTypeDesc COPY_OF = MethodTypeDesc.of(OBJECTS, OBJECTS, CD_int);
 
@@ -68,6 +70,8 @@ final class PlainCalls implements CodeTransform {
         boolean isOfTheJdk = OWNERS.contains(call.owner().asInternalName());
         if (isOfTheJdk && STAND_INS.get(name + type.descriptorString()) instanceof ClassDesc standIn) {
             code.invokestatic(standIn, name, type);
+        } else if (owner.equals(VALUE) && name.equals("isReal") && call.opcode() == Opcode.INVOKEINTERFACE) {
+            code.invokestatic(VALUE, "isRealValue", type, true);
         } else if (name.equals("clone")
                 && owner.isArray()
                 && !owner.componentType().isPrimitive()) {
