@@ -22,7 +22,7 @@ final class Cursors {
         this.db = db;
     }
 
-    /** @param version differs after each write */
+    /** @param version differs after each batch that RocksDB has taken */
     void scan(long version, byte[] from, byte[] to, Store.Visitor visitor) throws RocksDBException {
         boolean isFiltered = isWithinOnePrefix(from, to);
         Deque<Cursor> idle = isFiltered ? filtered : unfiltered;

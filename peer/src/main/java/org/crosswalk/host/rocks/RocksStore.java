@@ -34,6 +34,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     private final Tuning tuning;
     private final RocksDB db;
     private final QueuedLog log;
+    private final LastBatch last;
     private final Cursors cursors;
     private final AtomicLong writeCount = new AtomicLong();
     private long bytesSinceUpkeep;
@@ -43,6 +44,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         this.tuning = tuning;
         this.db = db;
         this.log = new QueuedLog(log, () -> lastFlushed(db, tuning));
+        last = new LastBatch(packed -> apply(db, tuning, packed));
         cursors = new Cursors(db);
     }
 
@@ -127,7 +129,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     @Override
     public byte @Nullable [] get(byte[] key) {
         try {
-            return db.get(key);
+            return last.find(key) instanceof Write write ? write.value() : db.get(key);
         } catch (RocksDBException e) {
             throw StoreException.of(e);
         }
@@ -139,7 +141,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
             return;
         }
         try {
-            cursors.scan(writeCount(), from, to, visitor);
+            cursors.scan(last.prepareScan(from, to), from, to, visitor);
         } catch (RocksDBException e) {
             throw StoreException.of(e);
         }
@@ -154,7 +156,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         byte[] batch = PackedBatch.of(log.nextNumber(), writes);
         try {
             log.add(batch);
-            apply(db, tuning, batch);
+            last.replace(writes, batch);
             bytesSinceUpkeep += batch.length;
             if (bytesSinceUpkeep >= UPKEEP_AFTER_BYTES) {
                 bytesSinceUpkeep = 0;
@@ -175,8 +177,9 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     @Override
     public void sync() {
         try {
+            last.apply();
             log.sync();
-        } catch (IOException e) {
+        } catch (RocksDBException | IOException e) {
             throw StoreException.of(e);
         }
     }
@@ -184,8 +187,9 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
     @Override
     public void syncRelayed() {
         try {
+            last.apply();
             log.syncWithSpare();
-        } catch (IOException e) {
+        } catch (RocksDBException | IOException e) {
             throw StoreException.of(e);
         }
     }
@@ -198,6 +202,7 @@ public final class RocksStore implements Store, Syncs, AutoCloseable {
         try (Checkpoint checkpoint = Checkpoint.create(db);
                 NativePath parent = new NativePath(folder.toAbsolutePath().resolveSibling(""))) {
             String copy = parent.path().resolve(folder.getFileName()).toString();
+            last.apply();
             long lastWritten = PackedBatch.number(db.get(PackedBatch.NUMBER_KEY));
             checkpoint.createCheckpoint(copy);
             requireCopyHas(copy, lastWritten);

@@ -17,6 +17,8 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -45,7 +47,8 @@ class RocksStoreTest {
         NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
         // Each opening turns the log into a table file, so later rounds read through several.
         for (int opening = 0; opening < 12; opening++) {
-            try (RocksStore store = RocksStore.open(folder)) {
+            try (RocksStore store = RocksStore.open(folder);
+                    ExecutorService syncer = Executors.newSingleThreadExecutor()) {
                 for (int round = 0; round < 150; round++) {
                     List<Write> writes = new ArrayList<>();
                     for (int i = random.nextInt(20); i > 0; i--) {
@@ -54,15 +57,27 @@ class RocksStoreTest {
                         writes.add(write);
                         model.compute(write.key(), (_, _) -> write.value());
                     }
-                    store.write(writes);
+                    store.write(random.nextInt(4) == 0 ? writes : sorted(writes));
+                    if (random.nextInt(4) == 0) {
+                        syncer.execute(store::syncRelayed);
+                    }
                     for (int i = random.nextInt(5); i > 0; i--) {
-                        byte[] key = key(random);
+                        byte[] key = writes.isEmpty() || random.nextBoolean()
+                                ? key(random)
+                                : writes.get(random.nextInt(writes.size())).key();
                         assertThat(store.get(key)).isEqualTo(model.get(key));
                         compareScan(store, model, random, 2);
                     }
                 }
             }
         }
+    }
+
+    /** As the engine gives them. Only such a batch waits for its sync before RocksDB gets it. */
+    private static List<Write> sorted(List<Write> writes) {
+        NavigableMap<byte[], Write> last = new TreeMap<>(Arrays::compareUnsigned);
+        writes.forEach(write -> last.put(write.key(), write));
+        return List.copyOf(last.values());
     }
 
     /** With a lower priority they get next to no time beside a long query, and RocksDB then slows all writes down. */
