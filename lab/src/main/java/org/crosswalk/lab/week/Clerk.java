@@ -98,6 +98,7 @@ final class Clerk {
         int score = Intake.score(student.route, place, random.nextInt(Scale.BANDS), random);
         Grade grade = new Grade(course, score, place);
         grade.sitting = (byte) (earlier == null ? 0 : (earlier.sitting + 1) % Grade.SITTINGS);
+        grade.isNew = true;
         student.grades.add(grade);
         Edit insert = Edit.insert(rows.words().exam(), rows.exam(student, grade));
         if (place == Route.HOME) {

@@ -31,6 +31,8 @@ final class Grade {
     boolean stays;
     /** A laptop has entered it during this run, so its campus may not have it yet. */
     boolean onItsWay;
+    /** A clerk has entered it during this run, so it may be held where a later edit shows. */
+    boolean isNew;
     /** How often it had been deleted before, modulo {@link #SITTINGS}. */
     byte sitting;
     /** One bit for each place at which the exam has been given a real id. */

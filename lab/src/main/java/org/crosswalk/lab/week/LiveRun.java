@@ -96,7 +96,7 @@ final class LiveRun {
             if (audit == null) {
                 timeDeliveries(verdict, lost, absences);
             }
-            readers.finish(this::mayBeAbsent, report);
+            readers.finish(this::mayBeAbsent, options.audit || !down.isEmpty(), report);
             after.reportCpuSince(before, watcher.changedRows.sum() - traffic.mix.total(), report);
             after.reportSpace(Census.of(registers), report);
             longTurns.report(site, registers.consortium, report);

@@ -20,6 +20,8 @@ final class Readers {
     /** @param absent whether the peer gave no answer, or said that it cannot serve yet */
     private record Failure(Campus campus, boolean absent, String message) {}
 
+    private record Empty(Campus campus, Student student) {}
+
     private static final int LIMIT_SECONDS = 60;
 
     private final Peers peers;
@@ -33,6 +35,7 @@ final class Readers {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Latencies answered = new Latencies();
     private final List<Failure> failures = new ArrayList<>();
+    private final List<Empty> empties = new ArrayList<>();
 
     Readers(Registers registers, Peers peers) {
         this.peers = peers;
@@ -71,7 +74,7 @@ final class Readers {
                     .get(LIMIT_SECONDS, TimeUnit.SECONDS)
                     .isEmpty();
             if (empty) {
-                fail(new Failure(campus, false, "the transcript of " + Rows.number(student.id) + " is empty"));
+                noteEmpty(new Empty(campus, student));
             } else {
                 succeed(System.nanoTime() - dueNanos);
             }
@@ -114,9 +117,30 @@ final class Readers {
         failures.add(failure);
     }
 
+    private synchronized void noteEmpty(Empty empty) {
+        empties.add(empty);
+    }
+
+    /** The delete of her last old grade may pass a sheet with her new one, if that waits for a peer. */
+    private void judgeEmpties(boolean mayWaitForPeers, Report report) {
+        int excused = 0;
+        for (Empty empty : empties) {
+            if (mayWaitForPeers && empty.student.liveGrades().stream().allMatch(grade -> grade.isNew)) {
+                excused++;
+            } else {
+                fail(new Failure(
+                        empty.campus, false, "the transcript of " + Rows.number(empty.student.id) + " is empty"));
+            }
+        }
+        if (excused > 0) {
+            report.figure("empty while new grades may wait", Report.count(excused));
+        }
+    }
+
     /** Waits for the last answers. A failed query voids the run, unless its peer was absent and may have been. */
-    void finish(Predicate<Campus> mayBeAbsent, Report report) {
+    void finish(Predicate<Campus> mayBeAbsent, boolean mayWaitForPeers, Report report) {
         threads.close();
+        judgeEmpties(mayWaitForPeers, report);
         report.figure("transcripts read, from when due", answered.summary("queries"));
         List<String> wrong = failures.stream()
                 .filter(failure -> !failure.absent() || !mayBeAbsent.test(failure.campus()))
