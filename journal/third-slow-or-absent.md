@@ -68,7 +68,7 @@ A later build, with the shorter tick, ran 100 peers on ten cores, with 300,000 r
 - Deposits go to further keepers when one has not confirmed within 1.5 s, which I took for a second loop. They were about 130 MB of the load's frames, beside 270 MB of messages, and did not grow.
 
 ## Open
-- **A neighbour that stays busy slows the origins that reach it**, and their later transactions wait at other peers too, listed as `waiting_for_peer`. That is the price of back-pressure.
+- **A neighbour that stays busy slows the origins that reach it**, and their later transactions wait at other peers too, listed as `waiting_for_peer`. That is the price of back-pressure, [most of which has since gone](slow-neighbours.md).
 - **A real outage during a bulk load costs far more than the load**, as the run without vouching shows. Each stuck change has a notice of some 55 bytes at every follower of its origin, and nothing holds that origin back.
 - A link that has been away for long holds back no origin until it has caught up.
 - **Time-outs add up.** A wave can wait out one neighbour, and then another that has failed meanwhile. That is the likely cause of the 10.2 s in `faults --virtual 1 --seed 728 --peers 6 --seconds 22 --tangled`.

@@ -70,7 +70,20 @@ class SlowNeighbourTest {
 
     @Test
     void aFewEditsThatWaitTwoHopsAwayDelayNoOthers() {
-        requireOthersInTime(first, () -> first.submitGrades(10));
+        requireOthersInTime(first, () -> first.submitGrades(100));
+    }
+
+    @Test
+    void whereOthersAreBusyTooItIsWaitedFor() {
+        far.turnMs = 500;
+        far.saysBusy = true;
+        peers.runFor(1_000);
+        first.submitGrades(10);
+        peers.runFor(30_000);
+        assertThat(home.grades()).isZero();
+
+        far.turnMs = 0;
+        assertThat(peers.runUntil(() -> home.grades() == 10, PROMISED_MS)).isTrue();
     }
 
     @Test

@@ -65,6 +65,10 @@ final class Presence {
         return busyAtMs() > nowMs - PATIENCE_MS;
     }
 
+    long heardBusyAtMs() {
+        return busyAtMs;
+    }
+
     /** When either end was last busy. */
     private long busyAtMs() {
         return Math.max(busyAtMs, own.busyAtMs());

@@ -16,21 +16,17 @@ import org.crosswalk.model.network.Mapping;
  * messages are therefore stuck, while the link stays awaited.
  *
  * <p>Stuck changes cost notices and leave their origins' windows, so a bulk load or an overload of all peers would feed on that. It is
- * therefore done only if few changes are concerned and this peer has time to spare, or if an own transaction is kept back that cannot go there. And once many are stuck, the
- * commits that may add to them wait until the neighbour has taken them.
+ * therefore done only if few changes are concerned and neither this peer nor another neighbour is busy, or if an own transaction is kept
+ * back that cannot go there. And once many are stuck, the commits that may add to them wait until the neighbour has taken them.
  */
 public final class SlowNeighbours {
     /** Longer than for silence, and shorter than a seal may take. */
     private static final long PATIENCE_MS = 5_000;
 
-    private static final int FEW_CHANGES = 256;
-
-    /** With more notices than these, other peers are most likely slow too. */
-    private static final int MOST_NOTICE_BYTES = 4 * Followers.FEW_BYTES;
+    private static final int FEW_CHANGES = 1_000;
 
     private final Plan plan;
     private final List<Link> links;
-    private final Pages pages;
     private final Outboxes outboxes;
     private final OwnLoad ownLoad;
     private final int mostOverdue;
@@ -38,17 +34,16 @@ public final class SlowNeighbours {
     /** By the name of a table, the neighbours to which mappings lead from it. */
     private final Map<String, BitSet> targets = new HashMap<>();
 
-    SlowNeighbours(Plan plan, List<Link> links, Pages pages, Outboxes outboxes, OwnLoad ownLoad, int mostOverdue) {
+    SlowNeighbours(Plan plan, List<Link> links, Outboxes outboxes, OwnLoad ownLoad, int mostOverdue) {
         this.plan = plan;
         this.links = links;
-        this.pages = pages;
         this.outboxes = outboxes;
         this.ownLoad = ownLoad;
         this.mostOverdue = mostOverdue;
     }
 
     /** When the waves are to go on without what is queued on this link, if nothing is taken. */
-    long deadlineMs(Link link) {
+    long deadlineMs(Link link, long nowMs) {
         Lag lag = link.lag;
         if (!link.isGreeted || link.isLaptop || outboxes.isLaptop()) {
             return Long.MAX_VALUE;
@@ -56,16 +51,25 @@ public final class SlowNeighbours {
         if (lag.keepsOthersBack()) {
             return Math.max(lag.sinceMs(), ownLoad.awakeSinceMs()) + PATIENCE_MS;
         }
-        boolean isCheap = lag.peakWeight() <= FEW_CHANGES && pages.noticeBytes() <= MOST_NOTICE_BYTES;
-        return isCheap && lag.sinceMs() < Long.MAX_VALUE
-                ? Math.max(lag.sinceMs(), ownLoad.busyAtMs()) + PATIENCE_MS
-                : Long.MAX_VALUE;
+        if (lag.sinceMs() == Long.MAX_VALUE || lag.peakWeight() > FEW_CHANGES) {
+            return Long.MAX_VALUE;
+        }
+        long dueMs = Math.max(lag.sinceMs(), ownLoad.busyAtMs()) + PATIENCE_MS;
+        return nowMs < dueMs ? dueMs : Math.max(dueMs, othersBusyAtMs(link) + PATIENCE_MS);
+    }
+
+    private long othersBusyAtMs(Link slow) {
+        return links.stream()
+                .filter(link -> !link.equals(slow))
+                .mapToLong(link -> link.presence.heardBusyAtMs())
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** Once a turn. Returns whether something has become stuck. */
     boolean watch(Link link, long nowMs) {
         link.lag.taken(link.window.beforeUntaken());
-        if (nowMs < deadlineMs(link)) {
+        if (nowMs < deadlineMs(link, nowMs)) {
             return false;
         }
         link.lag.noteOverdue(link.lastSeq);
