@@ -126,6 +126,8 @@ Begin with [third-core](third-core.md).
 | [log-markers](log-markers.md), [copies-made-again](copies-made-again.md), [changes-that-take-nothing](changes-that-take-nothing.md) | the log's framing, its copies, and what `apply` may take |
 | [postgres-rows-not-keys](postgres-rows-not-keys.md) | following rows between PostgreSQL and its peer |
 | [postgres-rows-in-doubt](postgres-rows-in-doubt.md) | what a comparison settles by itself, and how the doubtful rows wait alone |
+| [what-a-freeze-costs](what-a-freeze-costs.md) | what an outage costs those who only hear of it, and why a freeze misses its 10 s |
+| [slow-neighbours](slow-neighbours.md) | when waves go on without a neighbour that is only busy |
 | [short-outages](short-outages.md) | the time after a third of the peers was frozen |
 | [passed-keys](passed-keys.md) | keeping an exam with its student when her number passes on |
 | [taking-a-row-over](taking-a-row-over.md) | a new key for another peer's row |
