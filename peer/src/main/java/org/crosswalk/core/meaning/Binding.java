@@ -1,5 +1,7 @@
 package org.crosswalk.core.meaning;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -45,6 +47,9 @@ public final class Binding {
     /** A fill whose id another row, or an earlier fill, has. It is a fault unless its own row was away when the two met. */
     public record Clash(Rel rel, Value rival, boolean isFault) {}
 
+    /** An id's fills and its neighbours' offers, and the table whose id it is. */
+    private record Filling(Value id, @Nullable Rel owner, List<Cell> fills) {}
+
     private final Plan plan;
     private final World world;
     /** Whether only the directory counts. */
@@ -53,6 +58,11 @@ public final class Binding {
     private Map<Value, Value> resolved = Map.of();
     private Map<Value, List<Value>> spelled = Map.of();
     private Map<Value, List<Value>> offered = Map.of();
+
+    /** To resolve one id asks for it several times. */
+    private @Nullable Filling lastFilling;
+
+    private @Nullable Binding unbound;
 
     Binding(Plan plan, World world, boolean isUnbound) {
         this.plan = plan;
@@ -143,7 +153,7 @@ public final class Binding {
     private Value follow(Value start) {
         Value value = start;
         for (int hops = 0; !isUnbound && hops < MOST_HOPS && Unknown.canBeBound(value) && item(value) != null; hops++) {
-            List<Cell> offers = offers(value);
+            List<Cell> offers = isFound(value) ? offers(value) : fills(value);
             if (offers.isEmpty() || (!offers.getFirst().isInsert() && clash(value) != null)) {
                 break;
             }
@@ -180,17 +190,24 @@ public final class Binding {
                 || (item.marks.isEmpty() && item.patches.stream().allMatch(patch -> patch.cell(OFFER) == null))) {
             return List.of();
         }
-        return Merge.cell(
-                Objects.requireNonNullElse(owner(id), plan.bindings),
-                List.of(new Image.Piece(keyOf(id), item)),
-                List.of(),
-                OFFER);
+        return filling(id, item).fills;
+    }
+
+    private Filling filling(Value id, Life item) {
+        if (lastFilling == null || !lastFilling.id.equals(id)) {
+            Rel owner = owner(id);
+            List<Image.Piece> parts = List.of(new Image.Piece(keyOf(id), item));
+            lastFilling = new Filling(
+                    id, owner, Merge.cell(Objects.requireNonNullElse(owner, plan.bindings), parts, List.of(), OFFER));
+        }
+        return lastFilling;
     }
 
     @Nullable
     Rel owner(Value id) {
+        List<Value> spellings = unbound().spellings(id);
         for (Rel rel : plan.owners) {
-            for (Value spelling : unbound().spellings(id)) {
+            for (Value spelling : spellings) {
                 State state = world.state(rel, List.of(spelling));
                 if (!state.lives(rel).isEmpty() || state.name() != null) {
                     return rel;
@@ -201,13 +218,16 @@ public final class Binding {
     }
 
     private Binding unbound() {
-        return isUnbound ? this : new Binding(plan, world, true);
+        if (unbound == null) {
+            unbound = isUnbound ? this : new Binding(plan, world, true);
+        }
+        return unbound;
     }
 
     /** Null if it has no fill, or its fill counts. */
     public @Nullable Clash clash(Value id) {
         List<Cell> fills = fills(id);
-        Rel rel = fills.isEmpty() || fills.getFirst().isInsert() ? null : owner(id);
+        Rel rel = fills.isEmpty() || fills.getFirst().isInsert() ? null : filling(id, requireNonNull(item(id))).owner;
         if (rel == null) {
             return null;
         }
@@ -223,7 +243,7 @@ public final class Binding {
                             other.statements.getFirst().claim().support().age()));
         }
         Clash clash = null;
-        Tau earliest = Tau.max(shownSince(rel, id), fill.age());
+        Tau earliest = null;
         Value first = id;
         for (List<Value> key : world.find(plan.byBoundValue, List.of(fill.value()))) {
             Value rival = key.getFirst();
@@ -232,6 +252,7 @@ public final class Binding {
                     && !theirs.getFirst().isInsert()
                     && theirs.getFirst().value().equals(fill.value())
                     && owner(rival) == rel) {
+                earliest = earliest != null ? earliest : Tau.max(shownSince(rel, id), fill.age());
                 Tau since = Tau.max(shownSince(rel, rival), theirs.getFirst().age());
                 if (since.isBefore(earliest) || (since.equals(earliest) && rival.hashCode() < first.hashCode())) {
                     earliest = since;

@@ -100,18 +100,28 @@ final class Directory {
     /** Binds an id to the row that has its UNIQUE values. Without a row of its own it follows that row's renames. */
     private void findHolder(Value id, State state) {
         Image own = unbound.row(rel, List.of(id));
-        List<Value> name = own == null && state.name() != null ? names.claimedName(state) : names.lastName(unbound, id);
+        List<Value> name = own != null
+                ? names.nameOf(own)
+                : state.name() != null ? names.claimedName(state) : names.lastName(unbound, id);
         if (name == null && remembered(Binding.FOUND) == null) {
             return;
         }
-        Image holder = name == null || name.contains(Value.NULL)
-                ? null
-                : speaker.tables.keys(rel.byName(), name).stream()
-                        .map(key -> unbound.row(rel, key))
-                        .filter(row -> row != null && names.nameOf(row).equals(name))
-                        .filter(row -> own == null || !onlyPass(own, row))
-                        .min(this::compareHolders)
-                        .orElse(null);
+        List<List<Value>> keys =
+                name == null || name.contains(Value.NULL) ? List.of() : speaker.tables.keys(rel.byName(), name);
+        // Nearly every row is alone with its name, and has no fill.
+        if (own != null
+                && keys.size() == 1
+                && keys.getFirst().equals(speaker.key)
+                && idOf(own).equals(id)
+                && unbound.binding.fills(id).isEmpty()) {
+            return;
+        }
+        Image holder = keys.stream()
+                .map(key -> unbound.row(rel, key))
+                .filter(row -> row != null && names.nameOf(row).equals(name))
+                .filter(row -> own == null || !onlyPass(own, row))
+                .min(this::compareHolders)
+                .orElse(null);
         if (holder == null && own == null && remembered(Binding.FOUND) instanceof Cell former) {
             holder = names.withBirth(former.saw())
                     .filter(piece -> piece.life().isMoved()
