@@ -6,6 +6,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.crosswalk.host.definition.NetworkReader;
 import org.crosswalk.lab.costs.Bench;
 import org.crosswalk.model.network.Network;
@@ -28,6 +30,9 @@ class SurrogateWeekTest {
 
         assertThat(traffic.mix.of(Kind.WITHDRAWAL)).isPositive().isLessThan(traffic.mix.of(Kind.RESOLUTION));
         assertThat(traffic.editsAt).doesNotContain(0);
+        // With a listing for each spelling of each id, these were 27 and 12.
+        assertThat(lastFigure("READER ([\\d.]+)")).as("listings for a row").isLessThan(8);
+        assertThat(lastFigure("([\\d.]+) scans")).as("scans for a row").isLessThan(6.5);
         assertThat(week.check()).as(printed::toString).isZero();
 
         RegistersFile.write(registers, folder.resolve("model"));
@@ -41,5 +46,11 @@ class SurrogateWeekTest {
         assertThat(again.check())
                 .as("differences from a model that has forgotten the sections' ids")
                 .isPositive();
+    }
+
+    private double lastFigure(String pattern) {
+        List<MatchResult> all =
+                Pattern.compile(pattern).matcher(printed.toString()).results().toList();
+        return Double.parseDouble(all.getLast().group(1));
     }
 }

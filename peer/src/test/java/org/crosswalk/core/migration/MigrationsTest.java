@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.crosswalk.core.meaning.Unknown;
 import org.crosswalk.core.storage.Meta;
 import org.crosswalk.core.storage.Space;
 import org.crosswalk.core.store.Batch;
@@ -15,6 +16,7 @@ import org.crosswalk.core.store.Encoder;
 import org.crosswalk.core.store.Store;
 import org.crosswalk.host.process.NativeLibraries;
 import org.crosswalk.host.rocks.RocksStore;
+import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +75,39 @@ class MigrationsTest {
             assertThat(batch.get(Space.ALIAS.key().number('s').fixed64(2))).isNull();
             assertThat(batch.get(Space.SHOWN.key().number('s').fixed64(2))).isEmpty();
         }
+    }
+
+    @Test
+    void anIndexHasACodeUnderItsUsualIdAndOtherEntriesStay(@TempDir Path folder) throws IOException {
+        Value code = new Value.Placeholder(7, 0x1234567 << 2 | 3);
+        Value id = Unknown.usual(code);
+        Value term = new Value.Text("spring");
+        byte[] row = Space.ROW.key().number(4).value(code).toBytes();
+        NativeLibraries.load();
+        try (RocksStore store = RocksStore.open(folder.resolve("store"))) {
+            Batch batch = new Batch(store);
+            batch.put(entry(term, code).raw(row), Batch.NOTHING);
+            batch.put(entry(term, id).raw(row), Batch.NOTHING);
+            batch.put(entry(term, term).raw(row), Batch.NOTHING);
+            Meta meta = new Meta(batch);
+            meta.migrations = 2;
+            meta.save(batch);
+            batch.commit();
+
+            Migrations.run(store);
+
+            List<byte[]> keys = new ArrayList<>();
+            batch.forEach(Space.INDEX.key(), (key, _) -> keys.add(key));
+            assertThat(keys)
+                    .containsExactlyInAnyOrder(
+                            entry(term, id).octet(0x82).raw(row).toBytes(),
+                            entry(term, id).raw(row).toBytes(),
+                            entry(term, term).raw(row).toBytes());
+        }
+    }
+
+    private static Encoder entry(Value... values) {
+        return Space.INDEX.key().number(4).number(2).tuple(List.of(values));
     }
 
     @Test

@@ -56,5 +56,6 @@ public final class Insides implements Checker {
         }
         expected = expected == null ? Expectation.of(log, FreshEngines.Redefinition.PLAIN) : expected.after(log);
         expected.require(scene);
+        scene.hosts().forEach(new NoSpeakerIsBehind()::judge);
     }
 }
