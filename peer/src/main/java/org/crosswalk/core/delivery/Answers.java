@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class Answers {
     private static final long LONG_ANSWERS_EVERY_MS = 1_000;
     private static final int LONG_ANSWER_BYTES = 200;
+    private static final long HUGE_ANSWERS_AFTER_MS = 4_000;
+    private static final int HUGE_ANSWER_BYTES = 4_000;
     private static final int NOTICE_BYTES = 20;
 
     private final Plan plan;
@@ -47,7 +49,10 @@ final class Answers {
     /** The roots among them that stay stuck. Theirs go to all followers, so they wait as {@link Refinements} do. */
     private final Postponed<Debt> refinedRoots = new Postponed<>();
 
-    private long rootsDueMs = Long.MAX_VALUE;
+    /** Those whose answers are longer than a sheet's. A wave that has gone round a cycle would repeat all its notices in each lap, each second. */
+    private final Postponed<Debt> refinedHuge = new Postponed<>();
+
+    private long postponedDueMs = Long.MAX_VALUE;
     private long longAnswersDueMs;
 
     Answers(
@@ -83,7 +88,9 @@ final class Answers {
 
     /** One of its entries that were stuck has been answered. */
     void refine(Debt debt) {
-        if (!debt.entries.isEmpty() && mayPostpone(debt)) {
+        if ((debt.from != null || mayPostpone(debt)) && bytesOf(debt) > HUGE_ANSWER_BYTES) {
+            refinedHuge.add(debt, clockMs.getAsLong());
+        } else if (!debt.entries.isEmpty() && mayPostpone(debt)) {
             refinedRoots.add(debt, clockMs.getAsLong());
         } else {
             refined.add(debt);
@@ -109,7 +116,7 @@ final class Answers {
     }
 
     boolean isIdle() {
-        return refined.isEmpty() && refinedRoots.isEmpty();
+        return refined.isEmpty() && refinedRoots.isEmpty() && refinedHuge.isEmpty();
     }
 
     /** For a message from a root: notes the changes whose rows' inserts are stuck, or may come to be. */
@@ -181,8 +188,10 @@ final class Answers {
         if (!refined.isEmpty()) {
             admitRefined(nowMs);
         }
-        rootsDueMs =
-                refinedRoots.takeDue(nowMs, Math.max(LONG_ANSWERS_EVERY_MS, pages.crowding.patienceMs()), due::add);
+        long patienceMs = pages.crowding.patienceMs();
+        postponedDueMs = Math.min(
+                refinedRoots.takeDue(nowMs, Math.max(LONG_ANSWERS_EVERY_MS, patienceMs), due::add),
+                refinedHuge.takeDue(nowMs, Math.max(HUGE_ANSWERS_AFTER_MS, patienceMs), due::add));
 
         boolean mustSync = false;
         while (!due.isEmpty()) {
@@ -190,6 +199,7 @@ final class Answers {
             // A rider may have brought it here. Once it is put away, this object no longer stands for it.
             refined.remove(debt);
             refinedRoots.remove(debt);
+            refinedHuge.remove(debt);
             if (debt.open == 0 && debt.from == null) {
                 mustSync |= publish(debt);
             } else if (debt.open == 0 && debt.from != null && debt.feed == debt.from.feed) {
@@ -202,7 +212,8 @@ final class Answers {
 
     /** Returns when to look again. */
     long spreadLate() {
-        return Longs.min(refined.isEmpty() ? Long.MAX_VALUE : longAnswersDueMs, rootsDueMs, pages.lateAnswers.work());
+        return Longs.min(
+                refined.isEmpty() ? Long.MAX_VALUE : longAnswersDueMs, postponedDueMs, pages.lateAnswers.work());
     }
 
     private void admitRefined(long nowMs) {
@@ -220,12 +231,15 @@ final class Answers {
     }
 
     private static boolean isLong(Debt debt) {
+        return bytesOf(debt) > LONG_ANSWER_BYTES;
+    }
+
+    /** Roughly, and of its first entries alone. */
+    private static long bytesOf(Debt debt) {
         return debt.entries.stream()
-                        .limit(LONG_ANSWER_BYTES)
-                        .mapToLong(entry ->
-                                entry.notices == null ? (long) NOTICE_BYTES * entry.weight : entry.notices.length)
-                        .sum()
-                > LONG_ANSWER_BYTES;
+                .limit(LONG_ANSWER_BYTES)
+                .mapToLong(entry -> entry.notices == null ? (long) NOTICE_BYTES * entry.weight : entry.notices.length)
+                .sum();
     }
 
     private void answer(Debt debt, Link from) {
