@@ -67,6 +67,12 @@ public final class CountCommand implements Callable<Integer> {
     @Option(names = "--resolve", paramLabel = "N", description = "Placeholder cells to resolve before the work begins.")
     private long cellsToResolve;
 
+    @Option(
+            names = "--laptop-edits",
+            paramLabel = "N",
+            description = "Edits that the laptop returns with before the work begins.")
+    private int backlog;
+
     @Option(names = "--changes", description = "Then count what changes of the definition cost.")
     private boolean countsChanges;
 
@@ -88,8 +94,8 @@ public final class CountCommand implements Callable<Integer> {
         if (laptops != 0 && (laptops < 0 || laptops > most)) {
             throw new ParameterException(spec.commandLine(), "--laptops must be from 0 to " + most + " here");
         }
-        if (cellsToResolve > 0 && (surrogate || renumbers)) {
-            throw new ParameterException(spec.commandLine(), "--resolve needs the standard week");
+        if (cellsToResolve + backlog > 0 && (surrogate || renumbers)) {
+            throw new ParameterException(spec.commandLine(), "--resolve and --laptop-edits need the standard week");
         }
         Registers registers = Intake.generate(
                 new Plan(peers, rows, seed, List.of("127.0.0.1"), 20_000, surrogate, renumbers).checked(spec));
@@ -104,6 +110,9 @@ public final class CountCommand implements Callable<Integer> {
         long differences = run.check();
         bench.lag((from, to) -> new SplittableRandom(Objects.hash(seed, from, to)).nextInt(lagMs + 1));
         run.resolve(cellsToResolve);
+        if (backlog > 0) {
+            run.absorb(backlog);
+        }
         run.work(rate, seconds);
         run.reportHeap();
         differences += run.check();

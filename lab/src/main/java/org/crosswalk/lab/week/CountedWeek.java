@@ -135,6 +135,28 @@ final class CountedWeek {
         edits = 0;
     }
 
+    /** The laptop makes so many edits while it is away, and returns. */
+    void absorb(int backlog) throws IOException {
+        Campus laptop = registers.consortium.laptop();
+        SplittableRandom random = new SplittableRandom(4);
+        bench.setOnline(laptop.name(), false);
+        for (Mix mix = new Mix(registers.habits); mix.total() < backlog; ) {
+            commit(
+                    laptop.name(),
+                    LaptopReturn.write(registers, mix, backlog, EDITS_OF_AN_EXAMINER, random).edits,
+                    _ -> {});
+        }
+        bench.settle();
+        bench.report(1);
+        long returnMs = bench.nowMs();
+        bench.setOnline(laptop.name(), true);
+        bench.settle();
+        out.printf(
+                "the backlog is absorbed in %d virtual ms%n  busiest, in ms: %s%n  for each edit: %s%n",
+                bench.nowMs() - returnMs, bench.costs().busiest(4), bench.report(backlog));
+        edits = 0;
+    }
+
     /** Returns how many rows and holds differ. */
     long check() throws IOException, InterruptedException, SQLException {
         Report report = new Report(out);

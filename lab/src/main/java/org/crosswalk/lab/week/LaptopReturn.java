@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 
 /** The laptop makes a backlog behind a partition, while other campuses correct some of the same grades, and returns under load. */
 final class LaptopReturn implements Trouble {
@@ -43,7 +44,7 @@ final class LaptopReturn implements Trouble {
             while (mix.total() < edits) {
                 List<Transaction> batch = new ArrayList<>();
                 while (mix.total() < Math.min(edits, made.get() + EDITS_UNANSWERED)) {
-                    batch.add(write(mix));
+                    batch.add(write(stage.registers(), mix, edits, transactionSize, stage.random()));
                 }
                 send(batch);
                 made.set(mix.total());
@@ -52,10 +53,12 @@ final class LaptopReturn implements Trouble {
         send(rivals.stream().map(List::getLast).toList());
     }
 
-    private Transaction write(Mix mix) throws IOException {
+    /** The next transaction of a backlog of so many edits, of which the mix has counted the earlier ones. */
+    static Transaction write(Registers registers, Mix mix, int edits, int transactionSize, RandomGenerator random)
+            throws IOException {
         int second = (int) (AWAY_SECONDS * mix.total() / edits - AWAY_SECONDS - 60);
         int size = (int) Math.min(transactionSize, edits - mix.total());
-        Transaction transaction = new Clerk(stage.registers(), laptop, second, stage.random()).write(size, mix);
+        Transaction transaction = new Clerk(registers, registers.consortium.laptop(), second, random).write(size, mix);
         if (transaction.size() == 0) {
             throw new IOException("the laptop has too few students for this backlog");
         }
