@@ -26,7 +26,9 @@ final class Announcements {
     void scout(Image row) {
         for (Rules.Scout scout : speaker.rules.scouts(rel, key)) {
             Value subject = row.values()[scout.column()];
-            if (scout.parent() != null) {
+            if (scout.parent() == null) {
+                tables.world.noteSeeingIds();
+            } else {
                 List<Image> parents = tables.find(scout.parent().byKey, List.of(subject));
                 subject = parents.isEmpty() ? Value.NULL : parents.getFirst().values()[scout.nameColumn()];
             }
@@ -56,6 +58,7 @@ final class Announcements {
     void tellBindings() {
         for (int i = 0; i < speaker.told().size(); i++) {
             Said.Told one = speaker.told().get(i);
+            tables.world.noteSeeingIds();
             if (rel.naming != null && txn.isOld()) {
                 tables.binding.spellings(one.placeholder()).stream()
                         .filter(Unknown.SHARED::is)

@@ -14,6 +14,11 @@ public interface World {
     /** As it was just before this transaction. */
     World before(Tau txn);
 
+    /** The same for a reader that only looks for the matches which this transaction's erasures follow. */
+    default World beforeErasures(Tau txn) {
+        return before(txn);
+    }
+
     /** Another spelling of the reader's own key. Such reads are mutual. */
     default State sibling(Rel rel, List<Value> key) {
         return state(rel, key);
@@ -31,6 +36,9 @@ public interface World {
     default boolean mayFind(Access index, Value first, Value constant) {
         return true;
     }
+
+    /** What the reader says may depend on the values that its placeholders stand for, and not only on which of those are equal. */
+    default void noteSeeingIds() {}
 
     /** The reader has met a table of an edition that this peer lacks, and is to be stepped again when that comes. */
     default void noteGuess() {}

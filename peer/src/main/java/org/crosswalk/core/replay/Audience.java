@@ -23,11 +23,13 @@ public final class Audience {
     private final Plan plan;
     private final Rows rows;
     private final Readers readers;
+    private final Renamings renamings;
 
     Audience(Plan plan, Rows rows, Readers readers) {
         this.plan = plan;
         this.rows = rows;
         this.readers = readers;
+        renamings = new Renamings(plan, rows);
     }
 
     /** For the store of an earlier release, until all its speakers have been stepped again. */
@@ -63,6 +65,16 @@ public final class Audience {
         }
     }
 
+    /** The same without the remote speakers that cannot tell these states apart, since a fill is all that differs. */
+    void ofChange(Row item, List<State> states, Consumer<Key> local, Consumer<Key> remote, Consumer<Long> remoteSlots) {
+        if (item.rel.isBindings() && rows.batch.hasNone(LISTED_BY_SPELLING) && renamings.onlyRenames(item, states)) {
+            of(item, states, local, remote, _ -> {});
+            readers.wake(Slots.ofId(Slots.ofBindings(item.key.getFirst())), local, remoteSlots);
+        } else {
+            of(item, states, local, remote, remoteSlots);
+        }
+    }
+
     private boolean standsForBindings(Rel rel) {
         return rel.key.length == 1 && rows.occurrences.standsForBindings(rel);
     }
@@ -78,6 +90,17 @@ public final class Audience {
         }
 
         void addEntry(Access access, List<Value> values) {
+            addSpelledEntry(access, values);
+            for (List<Value> other : renamings.underPlaceholders(access, values)) {
+                addSpelledEntry(access, other);
+                if (access.isKey() && plan.owners.contains(access.rel())) {
+                    // Whether a fill counts depends on the row that has its id.
+                    addSpelledEntry(plan.bindings.byKey, other);
+                }
+            }
+        }
+
+        private void addSpelledEntry(Access access, List<Value> values) {
             if (slots.add(Slots.of(rows, access, values)) && access.rel().isBindings()) {
                 addBearersOf(values.getFirst());
             }

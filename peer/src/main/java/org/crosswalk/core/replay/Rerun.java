@@ -114,6 +114,9 @@ final class Rerun {
         Speaker step =
                 new Speaker(replay.plan, reading.at(now), speaker.rel, speaker.key, side == Side.LOCAL, now.txn());
         Said said = step.step(settled, last, now.round());
+        if (!said.erasures().isEmpty()) {
+            reading.noteSeeingIds();
+        }
         said = speaker.rel.isEager() && side == Side.REMOTE ? lossesFirst(said, now, isWary) : said;
         said = said.after(last, now);
         Saying saying = said.claims().size() == last.claims().size() && said.equals(last)

@@ -4,6 +4,7 @@ import java.util.List;
 import org.crosswalk.core.meaning.Access;
 import org.crosswalk.core.meaning.Rel;
 import org.crosswalk.core.meaning.Unknown;
+import org.crosswalk.core.meaning.World;
 import org.crosswalk.model.value.Value;
 
 /**
@@ -22,6 +23,11 @@ final class Slots {
     /** Of the bindings that have this value as their key, or as an offer. */
     static long ofBindings(Value value) {
         return mix(BINDINGS, value);
+    }
+
+    /** From that of a placeholder's bindings: the one for those of their readers that {@linkplain World#noteSeeingIds see} its id. */
+    static long ofId(long bindings) {
+        return ~bindings;
     }
 
     /** Of the items, of any table, whose whole key is this placeholder. */
