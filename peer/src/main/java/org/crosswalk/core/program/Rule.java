@@ -3,6 +3,7 @@ package org.crosswalk.core.program;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,8 +43,8 @@ public final class Rule {
 
     public final List<Target> targets = new ArrayList<>();
     public final Set<Integer> bound = new HashSet<>();
-    /** The same by variable. */
-    private final boolean[] isBound;
+    /** The same. It is also asked about the variables of a later text. */
+    private final BitSet isBound = new BitSet();
     /** The atoms that a foreign key of another leads to. */
     public final boolean[] isImplied;
     /** The atom whose rows find the matches, and remember what those gave: one that decides as many others as any. */
@@ -86,8 +87,7 @@ public final class Rule {
             reaches.add(new HashSet<>(decided(Atoms.slots(atom)).keySet()));
             reaches.getLast().add(a);
         }
-        isBound = new boolean[mapping.variables().size()];
-        bound.forEach(slot -> isBound[slot] = true);
+        bound.forEach(isBound::set);
         mapping.head()
                 .forEach(atom -> targets.add(new Target(
                         this,
@@ -158,7 +158,7 @@ public final class Rule {
     }
 
     public boolean isInvented(@Nullable Expression term) {
-        return term instanceof Variable(int slot) && !isBound[slot];
+        return term instanceof Variable(int slot) && !isBound.get(slot);
     }
 
     /** The head atom whose own column an invented variable is, as opposed to those that refer to it; or null. */
