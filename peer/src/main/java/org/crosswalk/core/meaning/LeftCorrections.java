@@ -23,6 +23,7 @@ final class LeftCorrections {
 
     private LeftCorrections() {}
 
+    /** Its speaker then reads every input, also of columns that no rule reads, and those that it has ended. So each is news. */
     static boolean mayBeIn(Rel rel, State item) {
         if (!(item.live(rel) instanceof Life life)) {
             return false;
@@ -35,16 +36,6 @@ final class LeftCorrections {
                         || life.statements.stream()
                                 .anyMatch(support ->
                                         support.isOwn() || support.claim().is(Claim.REKEYED)));
-    }
-
-    /** The row then looks the same when the sender takes such a value back, but its end has to go too. */
-    static boolean haveEndedAny(Rel rel, State item) {
-        return item.inputs.size() > 1
-                && mayBeIn(rel, item)
-                && item.inputs.stream()
-                        .filter(input -> !input.claim().exists())
-                        .flatMap(patch -> Arrays.stream(patch.claim().cells()))
-                        .anyMatch(cell -> cell != null && cell.isTombstone());
     }
 
     static void speak(Speaker speaker, Image row) {
