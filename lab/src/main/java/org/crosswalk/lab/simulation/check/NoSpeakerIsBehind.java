@@ -13,6 +13,7 @@ import org.crosswalk.core.storage.Limits;
 import org.crosswalk.core.store.Batch;
 import org.crosswalk.lab.sim.Host;
 import org.crosswalk.model.value.Tau;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Promise 4: every speaker has been woken by all that it has read. So in a quiet network, none has anything to send if it is stepped again
@@ -38,7 +39,7 @@ final class NoSpeakerIsBehind {
         }
     }
 
-    private static List<Key> page(Replay replay, Rel rel, Key after) {
+    private static List<Key> page(Replay replay, Rel rel, @Nullable Key after) {
         return replay.rows.page(rel, after, Integer.MAX_VALUE).stream()
                 .map(row -> row.id)
                 .toList();
