@@ -43,5 +43,5 @@ I first counted the changes that were open at the deadline. The tail of every la
 
 - Over a thousand changes that wait two hops away still keep back their origin's other edits (`SlowNeighbourTest`). The origin would have to ask down the wave's tree, and be told whether that peer is slow or absent.
 - At the peak most peers have a busy hub for a neighbour, so there the old rule still holds.
-- In the model the slowest 1% of the transactions that do not touch the slow peer still took 98 s. That was not traced. Some need a transaction that does, as they would if it were frozen.
+- In the model the slowest 1% of the transactions that do not touch the slow peer still took 98 s. All that took over 10 s had been sealed within 8, so they waited for a notice that may reach them, or for another transaction, as they would if it were frozen.
 - A hold that only lacks its seal names the origin, and not the slow peer.

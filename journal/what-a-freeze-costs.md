@@ -33,6 +33,9 @@ With 5% of 300 peers and a hub offline, at 2,500 edits a second, the engines did
 | with the second and third lines | 20.0 | 12.9 | 9,716 | 3,144 | 45 s |
 | with the heap | 8.1 | 5.2 | 5,701 | 3,144 | 45 s |
 
+With `--surrogate`, and with that hour's cures of waves that circle, a row reads 7,800 bytes in place of 186,000, and all are at rest after 73 s in place of 1,128.
+A wave that waits is judged again at each answer, so the link that it last waited for is now looked at first. That took 5% off a surrogate row's allocation there, and 0.5% off a standard one's.
+
 What is left there is quadratic in a wave's stuck messages: each answer, and each new entry of a page, repeats all of the wave's notices. No peer of that run is ever busy, so they are repeated each second. Busy peers wait up to a minute (`Crowding`).
 In the model's overload, at twice the capacity, no link fell behind at all, since a busy neighbour is waited for. So **a slow line is dear, but it is not what makes an overload collapse.**
 
