@@ -8,4 +8,6 @@
 
 **Fix.** A match that has ended is found with the value that it needed, which it no longer sends (`Ghosts.withItsNeededValues`). A ghost asks the later key of each parent that it reads.
 
-**Tests.** `a-cleared-first-value-*` and `an-undone-first-value-*` in `scenarios/cards`; `a-null-clears-*` in `scenarios/nested`, of which two were known gaps.
+That uncovered another fault. The end of the value's echo counted as the end of a sitting, which hid the NULL, and the value showed again from under an earlier key. A NULL never goes with a sitting now.
+
+**Tests.** `a-first-value-is-cleared-after-a-new-number`, `a-cleared-first-value-*` and `an-undone-first-value-*` in `scenarios/cards`; `a-null-clears-*` in `scenarios/nested`, of which two were known gaps.

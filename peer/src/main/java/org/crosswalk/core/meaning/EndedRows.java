@@ -50,7 +50,8 @@ final class EndedRows {
 
     /** Whether a correction was made for a row that has ended and has not come back. */
     static boolean hasLost(Rel rel, Cell cell, int column, Life life, List<Image.Witness> witnesses) {
-        if (!rel.standsForARow.get(column) || !cell.isCorrection()) {
+        // A NULL that went would uncover what it has cleared under an earlier key.
+        if (!rel.standsForARow.get(column) || !cell.isCorrection() || cell.kind() == Cell.Kind.NULL) {
             return false;
         } else if (!life.isLive()
                 && isGiven(
