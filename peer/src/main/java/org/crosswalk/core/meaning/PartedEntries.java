@@ -11,6 +11,10 @@ import org.crosswalk.model.value.Tau;
 public record PartedEntries(Tables shown) {
     /** See {@link Image#birthsToNote}. */
     public Stamps birthsToNote(Image parent) {
+        if (parent.life().gatheredFor().isSome()) {
+            // A copy of a gathered row has a member's birth. See GatheredParents.
+            return Stamps.NONE;
+        }
         return parent.birthsToNote()
                 .only(birth -> birth.origin() != shown.plan.self || !hasLeft(parent, birth, List.of()));
     }

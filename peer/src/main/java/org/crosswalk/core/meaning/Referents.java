@@ -34,7 +34,8 @@ final class Referents {
         return !rel.references.isEmpty()
                 && (item.inputs.stream().anyMatch(input -> namesAParent(input.claim()))
                         || item.marks.stream().anyMatch(mark -> mark.cell().namesItsParent())
-                        || EarlierReferences.mayBeIn(item));
+                        || EarlierReferences.mayBeIn(item)
+                        || GatheredParents.mayBeIn(item));
     }
 
     private static boolean namesAParent(Claim claim) {
@@ -219,27 +220,26 @@ final class Referents {
             return;
         }
         List<Cell> written = EarlierReferences.noted(speaker, child.life(), reference, logged);
-        if (!written.getFirst().namesItsParent()) {
-            return;
-        }
-        for (int i = 0; !logged.getFirst().namesItsParent() && i < written.size(); i++) {
+        boolean isNamed = written.getFirst().namesItsParent();
+        for (int i = 0; isNamed && !logged.getFirst().namesItsParent() && i < written.size(); i++) {
             int column = reference.columns().get(i);
             notes[column] = patch(written.get(i), column, written.get(i).value());
         }
         boolean mayFollow = reference.onUpdate() == Table.Action.CASCADE
                 || !written.getFirst().value().isReal();
-        if (!mayFollow
-                || !(parent(
-                                reference,
-                                meant.size() == 0 || written.size() == 1
-                                        ? written
-                                        : written.stream()
-                                                .map(cell -> cell.referringTo(meant))
-                                                .toList())
-                        instanceof Image parent)) {
+        if (!mayFollow) {
             return;
         }
-        for (int i = 0; i < written.size(); i++) {
+        Image parent = !isNamed
+                ? GatheredParents.of(speaker, reference, written)
+                : parent(
+                        reference,
+                        meant.size() == 0 || written.size() == 1
+                                ? written
+                                : written.stream()
+                                        .map(cell -> cell.referringTo(meant))
+                                        .toList());
+        for (int i = 0; parent != null && i < written.size(); i++) {
             int column = reference.columns().get(i);
             int name = reference.parentColumns().get(i);
             if (!isNamed(written.get(i), parent, name)) {

@@ -1,6 +1,7 @@
 package org.crosswalk.core.meaning;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.crosswalk.core.program.Rule;
 import org.crosswalk.core.program.Spot;
 import org.crosswalk.core.program.Target;
@@ -89,7 +90,17 @@ final class Repeatable {
             }
             named = parent.get(0);
         }
-        return named == null ? Tau.NONE : named;
+        return named == null || isNamedByMore(named) ? Tau.NONE : named;
+    }
+
+    /** Such a birth is that of a row between the two, as a registration is between an exam and its student. That may be given to another student. */
+    private boolean isNamedByMore(Tau parent) {
+        Image anchor = derivation.row(target.anchor);
+        return IntStream.range(0, anchor.rel().width)
+                .anyMatch(column -> anchor.winner(column).parent().has(parent)
+                        && target.identity.stream()
+                                .noneMatch(name ->
+                                        target.formulas[name].operands().contains(new Spot(target.anchor, column))));
     }
 
     /** The row that a flat exam was entered for, if that is the one which it states here. All exams of hers note the same. */
