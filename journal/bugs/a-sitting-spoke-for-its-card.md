@@ -15,6 +15,7 @@
 | Its regrade was sorted out as one of another student's entry | `SeenEntries` leaves a part's values alone |
 | Deleted with its student, it cleared its column for good | The whole's delete says all (`RowsAsCells.goesWithItsWhole`) |
 | Beside an own card with an id it counted as another campus's student, so the card's delete only withdrew the id | The delete takes it (`RowColumns.hasOnlyParts`) |
+| It took a new code of its card's department home as a move of its own. There it no longer followed its exam, and every campus lost it | A part that names its whole follows that by itself (`RowParts.followsItsWhole`) |
 
 A new attempt number for a sitting whose home has a table for each is a delete and an insert. Only that home's neighbour knew so, and a campus beyond it sent a correction that could not land. It now asks the home's mappings (`RowColumns.isAConstantOf`).
 
@@ -24,6 +25,8 @@ Two further faults made rows flip until they were withheld. Two peers that both 
 
 **A wrong first form.** Any NULL of an insert first gave way to the peer's own. That hid the age of an accepted NULL, and the next value in its cell never got home. The fuzzer's seed 184 showed it. And a whole that had only got a new code first counted as deleted, so its deleted part stayed.
 
+**A wrong guess.** The lost resit seemed to come from an exam that arrives before its course's new code, and follows that back for a round. Letting it wait only turned the loss into a hold.
+
 **One story was no regression.** A card renumbers a student and clears her grade, and an empty sitting stays. It does so at 518cc288 too without the new number, as the rules say of a sitting that can be without its grade. That release only deleted it because the number was a takeover. A new number changes nothing else, so the scenario now expects the empty sitting.
 
-**Tests.** `scenarios/cards`, and `a-moved-exam-comes-to-rest-after-a-new-course-code`.
+**Tests.** `scenarios/cards`, `a-resit-outlasts-new-codes-of-its-course-and-department-beside-a-card`, and `a-moved-exam-comes-to-rest-after-a-new-course-code`.

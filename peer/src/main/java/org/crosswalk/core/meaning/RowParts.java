@@ -104,6 +104,15 @@ final class RowParts {
                         .allMatch(spot -> spot.atom() == anchor && support.cell(spot.column()) == null);
     }
 
+    /** Whether a part speaks that names its whole. At its home it follows that by itself, whatever the whole's parents are called here. */
+    static boolean followsItsWhole(Derivation derivation) {
+        Claim support = derivation.witness().claim();
+        return !support.support().parents().isEmpty()
+                && isAnothersPart(
+                        derivation.row(derivation.target().anchor).rel(),
+                        derivation.witness().statement());
+    }
+
     private static boolean isAnothersPart(Rel rel, Statement support) {
         return !support.isOwn() && isOnlyAPart(rel, support.claim());
     }
