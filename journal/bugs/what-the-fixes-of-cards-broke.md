@@ -15,6 +15,8 @@
 
 Format 17 named a sitting by the birth of the card that had returned it. A relay's correction names that birth, so `RowColumns` also allows it where a sitting has several columns. A new number for the student ended only that echo, and the sitting stayed under the old key and followed her. `Transition` gives it the edits that name the echo. Ending the sitting instead is wrong: home's later regrades are logged under the old key. `UpgradePointTest` has the three recordings.
 
+A third had the same cause. A host's delete of a sitting named it by its student's birth, which the card's echo had given it at home, so the upgrade brought that attempt back. `Sameness.hasHadItsCardsBirth` allows that birth for a copy too, and `UpgradePointTest` has the recording.
+
 ## What was left
 
 Five more stories were right at 518cc288. [A sitting spoke for its card](a-sitting-spoke-for-its-card.md) has three. The two in which a host changes a visitor's attempt number are `a-visitors-new-attempt-number-gets-home` and `a-new-attempt-number-leaves-the-first-table` in `scenarios/cards`.
