@@ -26,7 +26,7 @@ An exam that such a campus enters itself stayed under the old code, so the new o
 | Also, a copy of such a row is not noted by its member's birth, and an own echo does not push out the support that names the parent | 4 of 500 |
 | Also, a copy names the parent whichever member speaks | 3 of 500 |
 
-No log changes, so an upgrade mends stored exams too. A reference that names its parent never takes this path.
+It needs nothing that older logs lack, except that those may name a copy by its member's birth. A reference that names its parent never takes this path.
 
 Following made one looseness dangerous. A flat exam's student and course both name its registration, if it has one, and a gathered student took that birth for her identity. A registration that was given to another student would have taken own exams along. So a birth that further columns name is no identity (`Repeatable.isNamedByMore`).
 

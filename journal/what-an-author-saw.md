@@ -65,6 +65,7 @@ Only laptops log the bound, so a campus's corrections cost no look into the past
 
 - A move in a table with no foreign key in its key and no mapping on a cycle is still a delete and an insert. Such a table has no speaker of its own peer.
 - With no way home, some chains of three or more moves and an undo end under a former key.
-- `status` can name a stopped mapping, with right tables, where 518cc288 did not. One case: on a triangle with ids a host gives an exam to another student, and a third peer recodes its course. The move then flips between two ghosts. Others have a table of equivalents in the key, or a link table.
-- On a ring whose mappings compute a part of the key, the undo of a third move has taken back the second.
+- `status` can name a stopped mapping, with right tables, where 518cc288 did not. Those cases have a table of equivalents in the key, or a link table.
+- On a ring whose mappings compute a part of the key, the undo of a third move once took back the second. That could not be repeated: 200 stories of three moves and an undo on such a ring end right, at fe4aa5a3 too.
+- On a ring of four with tables of equivalents, a sixth move that goes back to an earlier code is lost. 518cc288 got that right.
 - A flat exam that is moved to a student without a name can keep its former student's.
