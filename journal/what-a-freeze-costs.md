@@ -23,6 +23,8 @@ Each line adds to the one above, and is one run, in which no row differed. The l
 | Notices are decoded once in a turn. What a head can reach is remembered. An answer that only takes notices away is not judged where nothing minds its wave | 21.0 s | 1,570 | 125 | 11.0 | 3.9 |
 | Stuck waves and late answers are in the heap too, up to a bound. A page that waits is not looked at in each turn | 17.1 s | 1,285 | 108 | 4.2 | 2.5 |
 
+On a seed and a size that I had not tuned on, 4711 with 150 peers, the slowest edit went from 21.7 to 13.5 s, and a row from 1,830 to 1,082 µs. That too includes the other changes.
+
 With 5% of 300 peers and a hub offline, at 2,500 edits a second, the engines did 17% more than without an outage before, and 5% more after. Both figures are too low by the work that is stuck.
 
 `count --peers 24 --rows 40800 --seed 5273 --rate 408 --seconds 15 --lag 5000`, for a derived row:
