@@ -59,4 +59,7 @@ A wrong guess was that the flood of late answers would go. The first change alon
 **The rows themselves.** Peers that are a share u busy, and have lost 20 s, need 20 u / (1 − u) seconds to catch up. That is 10 s at a third, and 47 s at 70%. On one machine the peers that stayed go on working meanwhile, so there it may be nearly half busy.
 Grading week keeps far more of the cores busy than that. In the model the machine is about half busy, and is full for ten seconds after the return. In the last seven, one hub that was frozen and the ring before it are the last at work, and some cores are idle.
 
+**A frozen hub's clients.** On 300 real peers and 32 cores, at 6be6a564 and 5,000 edits a second, the slowest edit showed 35 s after the return. That is one run, and no row differed. A hub that had been frozen answered a commit after 46 s, and the model has the same hub last.
+Most likely its turns are long while it takes its backlog, and each answers only the 64 requests that the client has open. The compilers took a fifth as much as the engines. With 5% offline and a hub killed, that build was valid: the slowest edit took 6.8 s.
+
 Notices are still about 30% of the engines' samples in that run, a third of that for judging, and the rest in many small parts. Nobody ever stops following an origin, so each outage makes the next dearer.
