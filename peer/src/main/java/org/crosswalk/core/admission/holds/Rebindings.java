@@ -23,6 +23,7 @@ import org.crosswalk.core.replay.Key;
 import org.crosswalk.core.replay.Row;
 import org.crosswalk.core.replay.Rows;
 import org.crosswalk.core.storage.Limits;
+import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.value.Tau;
 import org.crosswalk.model.value.Value;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,13 @@ final class Rebindings {
             current.prepared.holdsToTry().forEach(checks.standing()::disturb);
         }
         return trial.reveal(writes);
+    }
+
+    /** As {@link Checks#tryOwn}. */
+    Outcome.@Nullable Refused tryOwn(PendingWrite write, boolean orHold, Holds.Patience patience) {
+        return uncover(List.of(write), Long.MAX_VALUE, orHold, patience)
+                ? checks.judgeOwn(write, orHold)
+                : checks.tryOwn(write, orHold);
     }
 
     private boolean takeWhatChanges(Preview preview, long most, boolean mayBeHeld, Holds.Patience patience) {
