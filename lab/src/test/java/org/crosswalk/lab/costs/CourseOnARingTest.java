@@ -40,7 +40,7 @@ class CourseOnARingTest {
         assertThat(readsForNewExams(ring, 300)).isLessThan(2 * readsForNewExams(ring, 20));
     }
 
-    /** They say it by their own route alone. Mixed with another, it would change on each lap of a ring. */
+    /** They give its code by their own route alone. Mixed with another, it would change on each lap of a ring. */
     @Test
     void anExamThatTakesAShortCutChangesNothingThatOthersSayOfItsCourse() {
         String ids = "iiiii";
@@ -51,7 +51,7 @@ class CourseOnARingTest {
                 grades(ids, 0, 1, "s > 0"),
                 grades(ids, 1, 2, "s > 0"),
                 grades(ids, 2, 3, "s > 0"),
-                grades(ids, 3, 4, "s > 0"),
+                corrections(ids, 3, 4, "s > 0"),
                 grades(ids, 0, 3, "s = 0"),
                 corrections(ids, 3, 2, "s > 0"));
     }
