@@ -159,6 +159,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [compiled-definitions](compiled-definitions.md) | a peer loads only what concerns it, whatever the size of the network |
 | [full-size](full-size.md) | grading week at 50 million rows, and against earlier releases |
 | [where-the-time-goes](where-the-time-goes.md) | each phase at the full size beside its limit, and why the last peers were last |
+| [the-limits-with-ids](the-limits-with-ids.md) | the same for the surrogate week, outages and backlogs, each change by itself, and what stands in the way |
 | [optimising-a-crowd](optimising-a-crowd.md) | optimised code for 300 JVMs, without a slow start |
 | [who-writes](who-writes.md) | whose bytes a crowd writes, and why the first run after a load was void |
 | [the-first-seconds](the-first-seconds.md) | what a peak costs straight after a start, and on three machines |
