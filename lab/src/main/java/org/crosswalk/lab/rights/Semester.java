@@ -179,14 +179,16 @@ final class Semester implements Observer {
         return before.rows().containsKey(student) && !after.rows().containsKey(student);
     }
 
-    /** So does a move. The exam then has that very value under its other key. */
+    /** So does a move. The exam then has a value under another key: the same one, unless that key is new. */
     private static boolean hasMoved(Sheets.Name row, List<String> column, Sheets before, Sheets after) {
         return row.table().equals(Sheets.EXAM)
                 && !after.rows().containsKey(row)
                 && after.rows().keySet().stream()
                         .filter(other -> other.table().equals(Sheets.EXAM))
-                        .flatMap(other -> after.cells(other, column))
-                        .anyMatch(before.cells(row, column).toList()::contains);
+                        .anyMatch(other -> after.cells(other, column)
+                                .anyMatch(value -> before.rows().containsKey(other)
+                                        ? before.cells(row, column).anyMatch(value::equals)
+                                        : value.isReal()));
     }
 
     private void loseDisk(String peer) {
