@@ -23,6 +23,9 @@ Those five stale points were [one regression](bugs/an-upgrade-could-not-take-bac
 
 Two rows could pair with those names either way, so a sequel now names only what it can tell apart. One sequel never came to rest on either release, with no upgrade: in `a-value-that-changes-places-keeps-nothing-alive`, north inserts `('N2', 'N2')`, the office `('N3', 'N1')`, and north sets the partner of `'N1'` to `'N2'`.
 
+One point still fails where 518cc288 was right: `a-course-that-travels-with-its-exam-follows-two-department-codes` ends with the second code held at home. The old release logged the new code of the department, and cascades for its course and exam too.
+Today those follow by themselves, and the two ways chase each other. With both logged cascades ignored, all 11 points of that scenario are as the twin; with either alone, it still fails. That is not built, since the old log does not say which cascades are needless, and spells the course's like a move that somebody chose.
+
 **What it cannot see.** All peers are upgraded at once. The sequel makes one edit in a transaction, and lets the network rest after each. It needs a built checkout of the old release, so the tests play only kept recordings.
 
 ## Kept rows

@@ -6,6 +6,6 @@
 
 **Cause.** Format 17 gave such a resit the birth of the first sitting, and the logged regrade names that. Today the resit has its own. The old birth was accepted only in a table that a card feeds directly.
 
-**Fix.** It is also accepted for a row whose route has passed a card, and for an own row (`Sameness.hasHadItsSiblingsBirth`).
+**Fix.** It is also accepted for an own row, and in an old correction of a row whose route has passed a card (`Sameness.hasHadItsSiblingsBirth`).
 
 **Tests.** `UpgradePointTest`, with the recordings of `1-a-resit-is-regraded-two-campuses-beyond-a-card` and `1-an-own-resit-is-regraded-where-its-echo-comes-from-a-card`.
