@@ -184,6 +184,13 @@ class DriverTest {
         assertThat(driver.isStuck()).isFalse();
     }
 
+    @Test
+    void aDriverThatHasStoppedIsNotStuck() {
+        driver.stop(new UnavailableException("stopping", "the definition changes"));
+        watchInVain();
+        assertThat(driver.isStuck()).isFalse();
+    }
+
     private CompletableFuture<Outcome> inATurnOfItsOwn(int id) throws Exception {
         long turns = meters.turns.count.sum();
         CompletableFuture<Outcome> outcome = insert(id);
