@@ -33,3 +33,5 @@ hot reads were three times as slow.
 **A torn log.** RocksDB's point-in-time recovery stops at the first bad record, and so treats damage to acknowledged writes as a
 torn tail. Its stricter mode refuses a tail with a hole in it, which a power cut may rightly leave. So the store keeps the first mode,
 and notes the last synced sequence number in a file of its own. A log that replays to less than that is damaged.
+
+Since then the filters also serve some scans, and the sizes follow the open store: see [a hub's slack](a-hubs-slack.md).
