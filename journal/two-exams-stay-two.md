@@ -21,6 +21,7 @@ The price is that the move does not show while the other exam is there, also if 
 | A card that is made from a student and her thesis followed a new number in two steps, and kept itself back | A row of the mover's own births is no rival |
 | An exam was moved back to the key under which it is stored | That counts as a move |
 | Both exams followed a new number, and the later one seemed to have come second | One that only follows its parent was first |
+| A move that was kept back was withdrawn, which changed no row and so woke nobody. The exam stayed kept back under some delays (`simulate`, seed 7059) | Any input of an exam with a move wakes its readers (`a-move-is-withdrawn-while-it-is-kept-back`) |
 
 A small generator then played 300 stories of 8 to 15 inserts, moves and regrades on four keys, with outages. 29 ended wrong before, and 6 after.
 

@@ -35,6 +35,13 @@ public final class TakenKeys {
         return rel.naming == null && (rel.isParent ? item.wasRenamed : rel.canBeRekeyed() && hasAMove(rel, item));
     }
 
+    /** A move that is kept back shows in no row, so its coming or going must wake the speaker by itself. */
+    static boolean haveSameMoves(Rel rel, State one, State other) {
+        return rel.isParent
+                || !(mayBeIn(rel, one) || mayBeIn(rel, other))
+                || (one.inputs.equals(other.inputs) && one.marks.equals(other.marks));
+    }
+
     private static boolean hasAMove(Rel rel, State item) {
         for (int i = 0; i < item.marks.size(); i++) {
             if (rel.keyPlace[item.marks.get(i).column()] >= 0
