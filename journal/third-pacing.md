@@ -7,6 +7,7 @@ The tables end right, but the cost can explode. In one of the prototype's seeds 
 
 - A peer counts a *lap* when a chain that has twice changed what was said makes it rewrite too. After eight laps of one wave, that wave is *paced*: its speakers stop at their first difference beyond the *horizon*,
   which is the earliest tau of any paced work at the peers that have some. Other waves join after five laps.
+- A peer that has lately sent ordinary work lets a wave go on for [up to 24 laps](what-wakes-a-course.md).
 - A speaker that the horizon has stopped stays behind it for every wave, but for that wave's own transaction.
 - The speakers of a recursion through other peers are not paced. They send their losses first, and their gains after a *lull* of 250 ms to 4 s.
 

@@ -33,6 +33,8 @@ So a busy machine makes links late, late links make waves overtake each other, a
 
 ## What to try
 
+The second cause [has been cured since](what-wakes-a-course.md).
+
 - Count the allowance in laps, and not in changes. Without any, the rest comes six times sooner and a row reads a third of the bytes. That was only a trial: the allowance was made for bursts of the standard week on 300 peers, which were not run with it.
 - Better, keep a support that differs only in its route from being news to a gathered parent, so that there is nothing to chase.
 - List a speaker once for a joined row.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.crosswalk.model.api.Edit;
 import org.crosswalk.model.api.Outcome;
 import org.crosswalk.model.value.Value;
@@ -27,6 +28,7 @@ class CourseOnARingTest {
         CREATE TABLE exam (student INTEGER, course INTEGER REFERENCES course, grade INTEGER, PRIMARY KEY (student, course));
         """;
     private static final Value ART = new Value.Text("ART1");
+    private static final Value TITLE = new Value.Text("Art");
     private static final Value ID = new Value.Int(7);
     private static final int NEW_EXAMS = 5;
 
@@ -72,6 +74,29 @@ class CourseOnARingTest {
                 corrections(ring, 4, 3, "s = 0"));
     }
 
+    /** Each mapping is its source, its target, and perhaps the one student whom it selects. */
+    @Test
+    void aTitleThatComesAgainstTheSupportsComesToRest() {
+        String ids = "iiiiiii";
+        List<String> mappings = Stream.of("02 14 15 231 241 251 31 36 42 611 620 63 640 650".split(" "))
+                .map(way -> grades(
+                        ids,
+                        way.charAt(0) - '0',
+                        way.charAt(1) - '0',
+                        way.length() == 2 ? "s >= 0" : "s = " + way.charAt(2)))
+                .toList();
+        SmallNetwork network = new SmallNetwork(schemas(ids), String.join("\n", mappings));
+        commit(
+                network,
+                List.of(network.insert("p0", "course", ID, ART, TITLE), exam(network, 0, ID), exam(network, 1, ID)));
+        network.bench.report(1);
+
+        commit(network, "p6", List.of(network.insert("p6", "course", ID, ART, TITLE)));
+
+        assertThat(network.bench.costs().of(Costs.Count.CLAIMS)).isLessThan(4L * mappings.size());
+        assertThat(network.rows("p6", "course")).hasSize(1);
+    }
+
     private static String grades(String ring, int from, int to, String filter) {
         return "mapping grades%d%d: %s, %s -> %s."
                 .formatted(from, to, withCourse(ring, from, ", title: t"), filter, withCourse(ring, to, ", title: t"));
@@ -91,14 +116,13 @@ class CourseOnARingTest {
     /** Of that student's exam, after so many others in its course. */
     private static Costs costOfStudentZero(String ring, String mappings, int exams) {
         SmallNetwork network = new SmallNetwork(schemas(ring), mappings);
-        Value title = new Value.Text("Art");
         Value course = ring.charAt(0) == 'i' ? ID : ART;
         commit(
                 network,
                 List.of(
                         course.equals(ID)
-                                ? network.insert("p0", "course", ID, ART, title)
-                                : network.insert("p0", "course", ART, title)));
+                                ? network.insert("p0", "course", ID, ART, TITLE)
+                                : network.insert("p0", "course", ART, TITLE)));
         commit(
                 network,
                 IntStream.rangeClosed(1, exams)
@@ -123,7 +147,7 @@ class CourseOnARingTest {
 
     private static long readsForNewExams(String ring, int exams) {
         SmallNetwork network = network(ring);
-        commit(network, List.of(network.insert("p0", "course", ART, new Value.Text("Art"))));
+        commit(network, List.of(network.insert("p0", "course", ART, TITLE)));
         commit(
                 network,
                 IntStream.range(0, exams)
@@ -172,7 +196,11 @@ class CourseOnARingTest {
     }
 
     private static void commit(SmallNetwork network, List<Edit> edits) {
-        network.bench.submit("p0", null, edits, outcome -> assertThat(outcome).isInstanceOf(Outcome.Committed.class));
+        commit(network, "p0", edits);
+    }
+
+    private static void commit(SmallNetwork network, String peer, List<Edit> edits) {
+        network.bench.submit(peer, null, edits, outcome -> assertThat(outcome).isInstanceOf(Outcome.Committed.class));
         network.bench.settle();
     }
 }
