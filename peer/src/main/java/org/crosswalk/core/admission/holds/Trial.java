@@ -433,9 +433,7 @@ final class Trial {
         for (int i = 0; i < row.key.size(); i++) {
             mayBeMerged |= Unknown.NAMED.is(row.key.get(i));
         }
-        Image image = visibility.view(row) == null || !mayBeMerged
-                ? null
-                : visibility.tables().row(row.rel, row.key);
+        Image image = visibility.view(row) == null || !mayBeMerged ? null : row.shown;
         if (visibility.state(row) == row.state()
                 && (image == null || image.parts().size() == 1)) {
             return;
