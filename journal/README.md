@@ -166,6 +166,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [what-a-turn-is-worth](what-a-turn-is-worth.md) | the shape of the tick, and why optimising at the peak does not pay |
 | [fourth-cost-of-a-row](fourth-cost-of-a-row.md) | fewer operations, less allocation and a compressed log |
 | [fifth-cost-of-a-row](fifth-cost-of-a-row.md) | plain lists and streams in the jar, and rows with many former numbers |
+| [sixth-cost-of-a-row](sixth-cost-of-a-row.md) | one class for lists and one for streams, and why no short way halves a row |
 | [numbers-that-overtake](numbers-that-overtake.md) | why a swap in three quick transactions was dear on a triangle, and a twelfth number |
 | [the-last-campus](the-last-campus.md) | why one small campus fell behind, and the highest load on separate machines |
 | [long-turns](long-turns.md) | where the time of a long turn goes |
