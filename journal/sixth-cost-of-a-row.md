@@ -45,6 +45,7 @@ Two networks of 12 peers ran side by side, with one seed, the first compiler alo
 | as it is; it inlines 55, with three times the stack | 600 | 933, 812, 801 | 950, 847, 783 |
 
 On a quiet machine, 75 peers on 8 cores at 1,000 edits a second took 1,525, 1,530 and 1,553 µs before the lists and streams, and 1,542, 1,531 and 1,497 after.
+With 300 peers on 32 cores, 6be6a564 has most of these changes and many others. In one run each, a row took 1,292 µs at 5,000 edits a second, and 997 at 7,500.
 
 ## What stands in the way
 
