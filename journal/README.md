@@ -169,6 +169,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [sixth-cost-of-a-row](sixth-cost-of-a-row.md) | one class for lists and one for streams, and why no short way halves a row |
 | [numbers-that-overtake](numbers-that-overtake.md) | why a swap in three quick transactions was dear on a triangle, and a twelfth number |
 | [the-last-campus](the-last-campus.md) | why one small campus fell behind, and the highest load on separate machines |
+| [a-hubs-slack](a-hubs-slack.md) | filtered scans, a heap by the machine, syncs beside the next turn, and the host's cost of a turn |
 | [long-turns](long-turns.md) | where the time of a long turn goes |
 | [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
 | [store-options](store-options.md) | RocksDB's options |

@@ -5,7 +5,7 @@ A laptop's backlog went through it at 1,200 to 1,500 edits a second, where 2,220
 
 **Outcome.** The busiest of twelve peers has an eighth less on its thread, and is idle for 38% of the time and not 25%. A row takes 4 to 6% less. **None of the aims is shown to be met.**
 At 6be6a564, which also has that day's changes of the core, one run of 300 peers with 3 million rows on 32 quiet cores left the largest campus idle for 42% at 5,000 edits a second, and a row took 1,292 µs. 7,500 edits a second were valid.
-10,000 were void: that campus acknowledged late although it was idle for 32%, which is not traced.
+10,000 were void: that campus acknowledged late although it was idle for 32%, which is not traced. Our guess is its window of 8,000 unanswered changes (`Submissions.hasRoom`).
 
 ## Method
 
