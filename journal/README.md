@@ -68,6 +68,8 @@ Begin with [third-core](third-core.md).
 | [third-stuck-rows](third-stuck-rows.md) | what a stuck row can do to others |
 | [third-rows-that-went-back](third-rows-that-went-back.md) | rows that went back |
 | [third-large-steps](third-large-steps.md) | large commits, steps and backlogs in slices |
+| [real-ids-in-bulk](real-ids-in-bulk.md) | drafting the rows that a real id changes, and which speakers it must wake |
+| [what-a-backlog-costs](what-a-backlog-costs.md) | the speakers that a laptop's backlog runs at its campus, and a fan-out over six hops |
 
 ### Lost disks
 
