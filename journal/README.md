@@ -176,6 +176,7 @@ These decisions stand, though the older pages took their figures with an earlier
 | [cost-of-a-peer-process](cost-of-a-peer-process.md) | a hundred JVMs on one machine |
 | [store-options](store-options.md) | RocksDB's options |
 | [why-the-surrogate-week-collapses](why-the-surrogate-week-collapses.md) | what grows when links are late |
+| [listing-readers-of-ids](listing-readers-of-ids.md) | fewer listings and scans for rows with ids, and the judge of unwoken speakers |
 | [what-wakes-a-course](what-wakes-a-course.md) | why waves circled, and which speakers are woken in vain |
 
 ### For registrars
