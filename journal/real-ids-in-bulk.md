@@ -76,6 +76,8 @@ So neither must is shown, and live edits were worse. A transaction of 1,500 cell
 A live wave needs many turns of the two campuses that resolve. Nothing starves: in virtual time, with both resolving at full speed, no wave took over 17 ticks.
 Letting the next such transaction wait for the last one's speakers would shorten the turns. That is done only above 4,096 rows, since a transaction must be run once to learn that it is such a one.
 
+One run of the new code with a hub killed (`--rows 300000 --seed 21 --seconds 20 --resolve 40000 --kill-hub`, at a load of 37) resolved 3,729 a second, with live edits within 6.6 s and no wrong row.
+
 `count --peers 12 --rows 200000 --seed 7 --resolve 100000` shows the draft by itself, without live edits to outdate anything. For a student's cell the gets fell from 7.1 to 3.4, and the time from 136 to 116 µs. For a course's, where most have few exams, from 5.0 to 3.4, and from 181 to 168 µs.
 
 ## What stands in the way
