@@ -69,3 +69,4 @@ Only laptops log the bound, so a campus's corrections cost no look into the past
 - On a ring whose mappings compute a part of the key, the undo of a third move once took back the second. That could not be repeated: 200 stories of three moves and an undo on such a ring end right, at fe4aa5a3 too.
 - On a ring of four with tables of equivalents, a sixth move that goes back to an earlier code is lost. 518cc288 got that right.
 - A flat exam that is moved to a student without a name can keep its former student's.
+- A regression, probably of 302f61dc3 and not traced: on a chain of sittings, a card with an id and a status, and sittings again, a resit entered at the far end makes `status` name a stopped mapping. fe4aa5a3 did not. [The story](bugs/regressions/a-resit-at-the-far-end-stops-a-mapping.scenario) is seed 1299 of `shapes`, shrunk to four inserts.
