@@ -24,9 +24,14 @@ The price is that the move does not show while the other exam is there, also if 
 | A move that was kept back was withdrawn, which changed no row and so woke nobody. The exam stayed kept back under some delays (`simulate`, seed 7059) | Any input of an exam with a move wakes its readers (`a-move-is-withdrawn-while-it-is-kept-back`) |
 
 A small generator then played 300 stories of 8 to 15 inserts, moves and regrades on four keys, with outages. 29 ended wrong before, and 6 after.
+On 200 fresh ones it was 24 and 6; with several campuses entering exams, 8 and 3; and with undos and deletes, 24 and 7.
+
+`rights` fails 11 of its first 400 seeds, against 6 while a laptop's move was a delete and an insert, and 20 with that rule merely taken out. Its laptops now reach the faults of moves that campuses had already.
 
 ## What is left
 
 - Two moves of one exam in different columns that have not seen each other can lose one, if either goes back to the exam's first key.
 - The undo of a move can merge the exam with one that its home has entered under the former key meanwhile. That is listed as a collision.
+- Two offline peers that move two exams across each other's keys can end with different rows, and a false `stopped`. One such story, in which both move one exam to the same course and one enters another under its next key, now merges the two; before, the peers differed.
+- A person's undo of an edit is not checked against her rights if a laptop has moved its own exam since (`rights`, seed 111).
 - After three moves of one exam, one that is kept back can leave the list of collisions.
