@@ -165,8 +165,7 @@ final class Semester implements Observer {
                                 || after.cells(row, column)
                                         .anyMatch(value -> changesRanks
                                                 ? value.isReal()
-                                                : before.cells(row, column).anyMatch(value::equals))
-                                || (changesRanks && hasMoved(row, column, before, after)),
+                                                : before.cells(row, column).anyMatch(value::equals)),
                         "an edition takes back no value of a laptop",
                         before.rows().get(row) + " became " + after.rows().get(row));
             }
@@ -177,18 +176,6 @@ final class Semester implements Observer {
     private static boolean mayHaveAnotherNumber(Sheets.Name row, Sheets before, Sheets after) {
         Sheets.Name student = new Sheets.Name(Sheets.STUDENT, row.key().subList(0, 1));
         return before.rows().containsKey(student) && !after.rows().containsKey(student);
-    }
-
-    /** So does a move. The exam then has a value under another key: the same one, unless that key is new. */
-    private static boolean hasMoved(Sheets.Name row, List<String> column, Sheets before, Sheets after) {
-        return row.table().equals(Sheets.EXAM)
-                && !after.rows().containsKey(row)
-                && after.rows().keySet().stream()
-                        .filter(other -> other.table().equals(Sheets.EXAM))
-                        .anyMatch(other -> after.cells(other, column)
-                                .anyMatch(value -> before.rows().containsKey(other)
-                                        ? before.cells(row, column).anyMatch(value::equals)
-                                        : value.isReal()));
     }
 
     private void loseDisk(String peer) {
