@@ -102,3 +102,39 @@ Compiled code that processes share is still not to be had. Our channels have no 
 | | 3,500 | 14; never; never: **void** | 4,754 | 5.1 | 78; 0; 11; 2% |
 
 No row of the plain week differed. The last run gave up with edits that were unanswered or on their way, and the check straight after it found 77,975 differences. It was not repeated at rest.
+
+## Nearly all changes, against fe4aa5a3
+
+By the method of the quarter week, at e3814889. It has the cure of the two runs that never ended, whose seed is the second line. No row differed.
+
+| surrogate, 300 edits a second | µs a row of the load, once | µs a row of the runs | engines, s of a core | p99, s |
+|---|---|---|---|---|
+| fe4aa5a3, seed 8109 | 979 | 3,291, 3,434, 3,596 | 125, 131, 139 | 2.1, 2.8, 2.4 |
+| e3814889, seed 8101 | 659 | 2,292, 2,419, 2,887 | 79, 88, 105 | 1.1, 1.2, 1.9 |
+| e3814889, seed 8109 | 656 | 2,254, 2,510, 2,458 | 82, 90, 90 | 1.0, 1.3, 1.1 |
+| e3814889, seed 8110 | 668 | 2,241, 2,298, 2,404 | 86, 88, 98 | 1.5, 1.3, 2.0 |
+
+| 12 peers on 8 quiet cores | fe4aa5a3 | e3814889 |
+|---|---|---|
+| `--resolve 40000` with 1.2 million rows, straight after a start: cells a second | 1,525, 1,394, 1,130 | 2,568, 3,271, 2,874 |
+| the slowest live edit meanwhile, s | 8.4, 5.4, 3.9 | **15.1, 9.0, 8.0** |
+| `--laptop-edits 60000`: absorbed after, one pair | 33.2 s | 27.6 s |
+
+The driver ended with an error in the second backlog on that network, for both builds, so there is only one pair.
+
+**So real ids go twice as fast, and live edits wait twice as long meanwhile.** We guessed that their speakers pile up, and let each such transaction wait for those of the last (`wip/ids-wait`, 14b0ab80).
+Side by side on busier cores, the slowest live edit took 12.5, 3.5 and 2.1 s with that, and 11.2, 3.8 and 3.0 s without. So the guess is not shown, and it was not kept. Without it the slowest were other origins' edits, on their way into a campus that resolves.
+
+## Fifty million rows on eleven machines
+
+Seed 8105. Ten machines with 8 cores have 30 peers each, and an eleventh the driver, the largest campus and its laptop. These are single runs at 5439c82c, one after the other. **Their rows were not checked**, since the last never came to rest.
+The study's runs of 518cc288 had such a cluster, but other machines, whose hosts took more of their cores. So the difference is not all ours.
+
+| | took; limit | typical; slowest 1%; slowest | c000's thread: computing; on disk; idle | at 518cc288 |
+|---|---|---|---|---|
+| load | 421 s; 55 s. Half had entered theirs after 31 s, and nine in ten after 85 s | | 73; 0; 11% | 643 s |
+| 5,000 edits a second for 120 s, first after the load | | 0.14; 0.56; 1.5 s. The slowest 1% of the first 4 s took 0.92 s | 50; 3; 34% | slowest 13.9 s; in a second run 2.8 s |
+| 10,000 for 45 s | | 0.29; 1.1; 1.8 s | | |
+| 600,000 placeholders at 2,500 edits a second | | **never** | | slowest 4.6 s |
+
+In the last run one small campus worked on the counts of one row without end, and c002 listed a mapping as stopped. That build had [the titles that circled](what-wakes-a-course.md), and entering courses again is what this run does.
