@@ -137,4 +137,35 @@ The study's runs of 518cc288 had such a cluster, but other machines, whose hosts
 | 10,000 for 45 s | | 0.29; 1.1; 1.8 s | | |
 | 600,000 placeholders at 2,500 edits a second | | **never** | | slowest 4.6 s |
 
-In the last run one small campus worked on the counts of one row without end, and c002 listed a mapping as stopped. That build had [the titles that circled](what-wakes-a-course.md), and entering courses again is what this run does.
+In the last run one small campus worked on the counts of one row without end, and c002 listed a mapping as stopped.
+We blamed [the titles that circled](what-wakes-a-course.md), and **that was wrong**. At bf59c323, which has their cure, the same network was loaded again in 397 s. The peak had 0.26; 1.1; 2.1 s over 45 s, with c000 idle for 22%.
+The placeholders then ended as before: nine minutes after their start the peers were not at rest, and 28 campuses listed a mapping as stopped. [That is an open bug](bugs/real-ids-in-bulk-stop-mappings.md). The hosts took 3% of the cores on average, and 44% at the worst.
+So the laptop's two million edits, which were to follow, were not run.
+
+## The surrogate week at bf59c323
+
+300 peers, 2 million rows, seed 8111, 32 quiet cores. Each line is one run of 30 s straight after a start, and **each is void**. The peers had 59 to 67 GiB.
+
+| edits a second | typical; slowest 1%; slowest | each origin's slowest: half; nine in ten | µs a row | idle cores | c000's thread: computing; queued; idle | s of a core: engines; compilers | differences |
+|---|---|---|---|---|---|---|---|
+| 3,000 | 3.9; 25; 32 s | 4.9; 10 s | 2,968 | 4.0 | 65; 11; 17% | 861; 189 | **8** |
+| 3,500 | 6.7; 72; 79 s | 7.6; 15 s | 4,680 | 4.3 | 67; 9; 19% | 1,548; 527 | 0 |
+| 5,000 | 39 s; never; never | 43; 56 s | 5,492 | 3.0 | 65; 10; 16% | 2,392; 864 | 0 |
+
+The last was c000 in all three. The eight differences were gone at the next check, after a restart and more edits. Their text was not kept, so we do not know whether they were rows or holds.
+
+## What stands in the way
+
+No must has been shown in three runs of three on fresh seeds.
+
+| must | best so far | what stands in the way |
+|---|---|---|
+| The surrogate week at 5,000 | 2,000 | A row costs twice a plain one. In an overload it still grows, from 2,600 to 5,500 µs with the compilers, and a few origins' waves take a minute. [Entering a course again reruns its exams](what-wakes-a-course.md), and the largest campus has the largest courses |
+| 5% offline and a hub killed | 6.8 s, in one run | Two more runs |
+| A frozen third | 35 s after the thaw | [The cores are full](what-a-freeze-costs.md) |
+| New numbers | not run | |
+| A laptop's two million edits | a sixth faster, with 60,000 | [Its campus's one thread](what-a-backlog-costs.md) |
+| 5,000 placeholders a second | 2,600 to 3,300 on 12 peers | [An entered parent runs its children's speakers](real-ids-in-bulk.md), and the bug above |
+| 700 µs a row | 997 µs at 7,500 edits a second | [The core is only two fifths of a row](sixth-cost-of-a-row.md), and [a turn's fixed cost is flat](a-hubs-slack.md) |
+| The largest campus idle for half | 42% with 3 million rows, and 22 to 34% with 50 million | Its speakers run on its one thread |
+| 10,000 edits a second | 7,500 on one machine, and 10,000 on eleven | At 878 µs a row, 10,000 need all 32 cores |
