@@ -35,3 +35,5 @@ On 200 fresh ones it was 24 and 6; with several campuses entering exams, 8 and 3
 - Two offline peers that move two exams across each other's keys can end with different rows, and a false `stopped`. One such story, in which both move one exam to the same course and one enters another under its next key, now merges the two; before, the peers differed.
 - A person's undo of an edit is not checked against her rights if a laptop has moved its own exam since (`rights`, seed 111).
 - After three moves of one exam, one that is kept back can leave the list of collisions.
+
+The figure of 11 for `rights` was taken with an exception for moves in its judge, which a second reader refused. Without it, 13 of those seeds fail.

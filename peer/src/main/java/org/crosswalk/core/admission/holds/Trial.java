@@ -433,7 +433,9 @@ final class Trial {
         for (int i = 0; i < row.key.size(); i++) {
             mayBeMerged |= Unknown.NAMED.is(row.key.get(i));
         }
-        Image image = visibility.view(row) == null || !mayBeMerged ? null : row.shown;
+        Image image = visibility.view(row) == null || !mayBeMerged
+                ? null
+                : visibility.tables().row(row.rel, row.key);
         if (visibility.state(row) == row.state()
                 && (image == null || image.parts().size() == 1)) {
             return;
