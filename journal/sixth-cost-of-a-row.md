@@ -76,4 +76,4 @@ The short way was measured before it was built, with clocks round each join and 
 **Wrong guesses.** That the two fifths of runs which say nothing are worth two fifths: they are the cheapest, and a tenth of the speakers' time. That a test for the list's class must beat a call through its interface:
 once a call meets one class, the JVM binds it, and the test only makes the code larger.
 
-The last trims (a250964b, 312a5872, e43add0e), about 1% together, were [taken out again](bugs/a-third-move-left-the-second-mover-behind.md).
+The last trims (a250964b, 312a5872), about 1% together, were [taken out again](bugs/a-third-move-left-the-second-mover-behind.md).

@@ -13,5 +13,5 @@
 **Test.** [The story](regressions/4-a-third-campus-takes-back-the-second-of-two-moves.scenario).
 
 **Why it was taken out.** With it, [the merged exam that goes back and forth](a-merged-exam-follows-a-corrected-number-and-goes-back.md) sent 2.23 MB, where `SimulationTest` allows 2. Without it, that case passed the limit of work instead, until
-three trims of a row's cost (a250964b, 312a5872, e43add0e) were taken out too. It then sent 1.62 MB. So that case is at both limits, and any change of timing can fail it until its cause is cured.
+two trims of a row's cost (a250964b, 312a5872) were taken out too. It then sent 1.62 MB. So that case is at both limits, and any change of timing can fail it until its cause is cured.
 With the fix, without the trims, and with answers counted as huge from 2 kB on, it sent 1.41 MB. There was no time to run all tests with that.

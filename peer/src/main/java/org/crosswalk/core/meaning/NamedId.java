@@ -19,16 +19,7 @@ record NamedId(
         List<Integer> columns,
         long role,
         @Nullable List<Value> subject) {
-    /** By variable, with null for one that is bound or has no name. */
-    static @Nullable NamedId[] allOf(Plan plan, Rule rule) {
-        NamedId[] all = new NamedId[rule.mapping.variables().size()];
-        for (int slot : rule.frontiers().keySet()) {
-            all[slot] = rule.naming(slot).isEmpty() ? null : of(plan, rule, slot);
-        }
-        return all;
-    }
-
-    private static NamedId of(Plan plan, Rule rule, int slot) {
+    static NamedId of(Plan plan, Rule rule, int slot) {
         Target owner = rule.targetOf(rule.holder(slot));
         List<Integer> columns = rule.naming(slot);
         return new NamedId(
